@@ -47,6 +47,30 @@ TEST_F(AccountQueryTest, BalanceAtTheEndOfAReplayIsExactAtItsSequence) {
   }
 }
 
+TEST_F(AccountQueryTest, ExecutionFromACursorNamesItsKeptGeneration) {
+  genesis.generation = 3;  // Only one earlier generation is kept, so a cursor numbers it 1.
+  genesis.previous_last_sequences = {Sequence{18}};
+  TestClient first = start_session("LARGE");
+  send_self_trades(first, 1);
+  first.receive_packets(1s);
+  EXPECT_EQ(first.get_last_report<ouch::Executed>().cursor_generation, std::nullopt);
+  TestClient client = start_session("LARGE");
+  client.send_requests(ouch::AccountQuery{
+      .is_restated = true, .execution_cursor = ouch::ExecutionCursor{get_generation_base(1)}});
+  get_cluster().run_for(1s);
+  std::vector<std::optional<std::uint8_t>> generations;
+  Bytes output = client.get_socket().received;
+  while (const auto packet = soup::PacketReader::consume_packet(output)) {
+    if (packet->type == soup::PacketType::kSequencedData) {
+      const ouch::Report report = ouch::decode_report(packet->payload).value();
+      if (const auto* executed = std::get_if<ouch::Executed>(&report)) {
+        generations.push_back(executed->cursor_generation);
+      }
+    }
+  }
+  EXPECT_THAT(generations, ElementsAre(1, 1));
+}
+
 TEST_F(AccountQueryTest, ShortReplaysWaitForTheClientToRead) {
   constexpr std::uint32_t kMatchCount = 200;
   constexpr std::size_t kQueryCount = 100;

@@ -19,6 +19,7 @@ constexpr AccountId kAccount{7};
 constexpr AccountId kOtherAccount{70};
 constexpr Username kUsername = *pad_text<Username>("NORTH");
 constexpr Date kToday{20'000};
+constexpr Sequence kAnySequence{UINT64_MAX};  // As `max_sequence`, it excludes a conflict.
 constexpr WallTime kNow{std::chrono::days{to_underlying(kToday)}};
 
 StreamEvent make_market_change(MarketPhase phase) {
@@ -356,7 +357,7 @@ TEST_F(ConditionalLoginTest, RepeatConflictsAgainAfterEachFurtherLogin) {
     if (expected_status == RequestStatus::kAccountKilled) {
       kill_account();
     }
-    send_login(kGatewayA, {.max_sequence = kMaxSequence});
+    send_login(kGatewayA, {.max_sequence = kAnySequence});
     const ConditionalLoginReply first = send_login(kGatewayB, {});
     EXPECT_EQ(first.acquire.status, RequestStatus::kConflict);
     send_login(kGatewayA, {.conflict_ordinal = first.ordinal});
@@ -380,8 +381,8 @@ TEST_F(ConditionalLoginTest, LoginToAKilledAccountConflictsUntilTheNextEvent) {
 TEST_F(ConditionalLoginTest, OnlyTheLastLoginRenewsAfterAKill) {
   const ConditionalLoginReply before_kill = send_login(kGatewayA, {});
   kill_account();
-  const ConditionalLoginReply first = send_login(kGatewayB, {.max_sequence = kMaxSequence});
-  const ConditionalLoginReply second = send_login(kGatewayB, {.max_sequence = kMaxSequence});
+  const ConditionalLoginReply first = send_login(kGatewayB, {.max_sequence = kAnySequence});
+  const ConditionalLoginReply second = send_login(kGatewayB, {.max_sequence = kAnySequence});
   EXPECT_EQ(send_renewal(kGatewayB, second).status, RequestStatus::kAccountKilled);
   send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
   EXPECT_EQ(send_renewal(kGatewayB, first).status, RequestStatus::kStaleEpoch);
@@ -407,7 +408,7 @@ TEST_F(ConditionalLoginTest, WithdrawalElsewhereEndsRenewalsButNoReconnect) {
 TEST_F(ConditionalLoginTest, RunIsTheDefaultClientToken) {
   const auto get_prior_epoch = [&](std::uint64_t client_token, std::uint64_t run) {
     return send_login(kGatewayA,
-                      {.max_sequence = kMaxSequence, .client_token = client_token, .run = run})
+                      {.max_sequence = kAnySequence, .client_token = client_token, .run = run})
         .prior_epoch;
   };
   EXPECT_EQ(get_prior_epoch(0, 7), Epoch{1});
@@ -420,13 +421,13 @@ TEST_F(ConditionalLoginTest, RunIsTheDefaultClientToken) {
 
 TEST_F(ConditionalLoginTest, FailedEpochConditionLeavesTheRecord) {
   const ConditionalLoginReply first = send_login(kGatewayA, {});
-  const ConditionalLoginReply second = send_login(kGatewayB, {.max_sequence = kMaxSequence});
+  const ConditionalLoginReply second = send_login(kGatewayB, {.max_sequence = kAnySequence});
   const ConditionalLoginReply refused =
-      send_login(kGatewayA, {.expected_epoch = first.acquire.epoch, .max_sequence = kMaxSequence});
+      send_login(kGatewayA, {.expected_epoch = first.acquire.epoch, .max_sequence = kAnySequence});
   EXPECT_EQ(refused.acquire.status, RequestStatus::kStaleEpoch);
   EXPECT_EQ(refused.ordinal, second.ordinal);
   EXPECT_EQ(
-      send_login(kGatewayA, {.expected_epoch = second.acquire.epoch, .max_sequence = kMaxSequence})
+      send_login(kGatewayA, {.expected_epoch = second.acquire.epoch, .max_sequence = kAnySequence})
           .acquire.status,
       RequestStatus::kOk);
 }

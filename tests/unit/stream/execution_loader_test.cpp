@@ -203,6 +203,19 @@ TEST_F(ExecutionLoaderTest, ReplaysContinueFromAnEarlierGeneration) {
   EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), day_reports);
 }
 
+TEST_F(ExecutionLoaderTest, CursorGenerationIsTheIndexAmongTheKeptGenerations) {
+  const auto make_sequence = [](std::uint8_t generation, std::uint64_t offset) {
+    return Sequence{get_generation_base(generation) + offset};
+  };
+  genesis_.previous_last_sequences = {make_sequence(2, 5), make_sequence(3, 0),
+                                      make_sequence(6, 9)};
+  const StreamSubscriber& subscriber = gateways_[0]->subscriber;
+  EXPECT_EQ(subscriber.find_cursor_generation(make_sequence(2, 1)), 0);
+  EXPECT_EQ(subscriber.find_cursor_generation(make_sequence(2, 5)), 0);
+  EXPECT_EQ(subscriber.find_cursor_generation(make_sequence(6, 1)), 2);
+  EXPECT_EQ(subscriber.find_cursor_generation(make_sequence(9, 1)), 3);
+}
+
 TEST_F(ExecutionLoaderTest, CursorOfAnAbandonedGenerationIsUnavailableAfterAnEarlierExecution) {
   start_next_generation();  // Generations 0 and 2 have no event, like skipped ones.
   commit_match(0, get_generation_base(1) + 1);
