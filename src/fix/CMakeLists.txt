@@ -9,7 +9,7 @@ function(kestrel_use_quickfix target)
   target_link_libraries(${target} PRIVATE PkgConfig::quickfix Threads::Threads)
 endfunction()
 
-add_library(kestrel_fix_engine STATIC engine/dictionary.cpp engine/session_engine.cpp)
+add_library(kestrel_fix_engine STATIC engine/dictionary.cpp)
 kestrel_use_quickfix(kestrel_fix_engine)
 
 # dictionary/ is an unmodified copy from QuickFIX, whose Debian package omits it. TransactTime is

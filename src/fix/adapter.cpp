@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kTimerInterval = 10ms;
 // A Logon with a reset copies its undelivered reports. After this much, Logons wait for a round.
 constexpr Duration kMaxActivationTimePerRound = 10ms;
+// A close can reach the adapter this much later than the same client's next Logon.
+constexpr Duration kCloseDelay = 250ms;
 constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 }  // namespace
@@ -34,9 +36,7 @@ void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now)
 }
 
 void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
-  Connection& connection = *sockets_.extract(connection_id).mapped();
-  connection.on_output_acknowledged(transport_.get_unacknowledged_size(connection_id));
-  connection.on_disconnect();
+  sockets_.extract(connection_id).mapped()->on_disconnect();
 }
 
 void Adapter::wait_for_event(int server_descriptor) {
@@ -59,12 +59,7 @@ void Adapter::wait_for_event(int server_descriptor) {
 
 Result<> Adapter::finish_round() {
   for (const auto& [connection_id, connection] : sockets_) {
-    if (!transport_.has_unread_input(connection_id)) {
-      connection->on_socket_empty();
-    }
-    connection->on_output_acknowledged(connection->has_unacknowledged_output()
-                                           ? transport_.get_unacknowledged_size(connection_id)
-                                           : 0);
+    connection->on_socket_checked(transport_.has_unread_input(connection_id));
   }
   activation_time_ = {};
   for (Connection& connection : connections_) {
@@ -97,8 +92,8 @@ void Adapter::close_connections(const std::string& reason) {
 }
 
 void Adapter::poll_connection(Connection& connection) {
-  if (const auto credentials = connection.read_logon()) {
-    start_session(connection, *credentials);
+  if (const Logon* logon = connection.read_logon()) {
+    start_session(connection, logon->credentials);
   }
   Session* const session = connection.get_session();
   if (session != nullptr && !connection.is_finished()) {
@@ -123,8 +118,11 @@ void Adapter::poll_connection(Connection& connection) {
 void Adapter::start_session(Connection& connection, const LogonCredentials& credentials) {
   const std::vector<Connection*> others = find_connections(trim_text(credentials.username));
   for (Connection* other : others) {
-    if (other->get_engine() != nullptr && !other->is_closed()) {
-      return connection.close(kAlreadyLoggedOn);
+    if (other->is_serving()) {
+      // The client may have closed that connection, behind input that is yet to be read.
+      return other->get_socket_empty_time() >= connection.get_logon_time() + kCloseDelay
+                 ? connection.close(kAlreadyLoggedOn)
+                 : connection.postpone_logon(kAlreadyLoggedOn);
     }
     if (other->get_engine() != nullptr ||
         (other->is_authenticating() && other->has_same_credentials(connection))) {
@@ -171,7 +169,8 @@ void Adapter::flush_socket(ConnectionId connection_id, Connection& connection) {
   if (const std::string& output = connection.get_output(); !output.empty()) {
     connection.on_output_written(transport_.write(connection_id, std::as_bytes(std::span{output})));
   }
-  if (connection.can_close_socket()) {
+  if (connection.is_closed() &&
+      connection.can_close_socket(transport_.get_unacknowledged_size(connection_id))) {
     transport_.close(connection_id);
     connection.on_socket_closed();
   } else if (const auto is_paused = connection.update_reading_pause()) {
@@ -183,7 +182,7 @@ void Adapter::update_metrics() {
   std::size_t session_count = 0;
   std::size_t unready_count = 0;
   for (Connection& connection : connections_) {
-    if (connection.get_engine() != nullptr && !connection.is_closed()) {
+    if (connection.is_serving()) {
       ++session_count;
       unready_count += connection.get_session()->is_ready() ? 0 : 1;
     }

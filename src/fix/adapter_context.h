@@ -21,7 +21,7 @@ struct AdapterContext {
   Metric& refusal_count = metrics.add_counter("fix_refusals_total", "Messages rejected or ignored");
   Metric& request_count =
       metrics.add_counter("fix_requests_total", "Application messages received");
-  Metric& report_count = metrics.add_counter("fix_reports_total", "Application messages created");
+  Metric& report_count = metrics.add_counter("fix_reports_total", "Application messages sent");
   Metric& recovery_count =
       metrics.add_counter("fix_recoveries_total", "Gateway sessions started by logon or failover");
 };

@@ -76,8 +76,6 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
     } else {
       min_sending_time_ = message.arrival_time;
     }
-    message.min_receive_time = empty_time_.monotonic;
-    message.read_time = read.time;
   }
   if (is_exact) {
     max_clock_offset_ = clock_offset;  // The client's clock may drift or be set.

@@ -17,23 +17,31 @@ inline constexpr Duration kMinPause = 1s;
 /// and its socket stays open while the client is receiving the remaining output.
 class Connection {
  public:
+  enum class State : std::uint8_t {
+    kAwaitingLogon,
+    kAwaitingAttempt,  // The Logon is valid, but its login at a gateway has to wait.
+    kAuthenticating,
+    kServing,
+    kDraining,  // Closed, but pursuing cancels.
+    kFinished,  // The OUCH session may end after the round's commit.
+  };
+
   /// `connect_time` is that of the handshake, which precedes the accept.
   Connection(AdapterContext& context, std::uint32_t address, ClockReading connect_time);
 
   void on_data(Bytes bytes, SocketRead read);
-  void on_socket_empty() { arrival_estimator_.on_socket_empty(context_.now); }
+  /// Call in each round, after its input.
+  void on_socket_checked(bool has_unread_input);
   void on_output_written(std::size_t size);
-  /// The client's TCP has acknowledged all written bytes but the last `unacknowledged_size`.
-  void on_output_acknowledged(std::size_t unacknowledged_size);
   void on_disconnect();
-  void on_socket_closed() { has_socket_ = false; }
+  void on_socket_closed() { socket_state_ = SocketState::kClosed; }
 
-  /// Returns the credentials of the first message, until a session starts. Closes the connection
-  /// if that message is invalid.
-  [[nodiscard]] std::optional<LogonCredentials> read_logon();
+  /// Returns the Logon while the state is kAwaitingAttempt, or else nullptr. Closes the connection
+  /// if its first message is invalid.
+  [[nodiscard]] const Logon* read_logon();
   /// `cause` is reported if the logon times out.
   void postpone_logon(const char* cause) { logon_delay_cause_ = cause; }
-  /// Closes the connection instead if the Logon's MsgSeqNum is too low.
+  /// Closes the connection instead if the Logon contradicts the stored sequence numbers.
   void start_session();
   /// See Session::start_engine.
   void start_engine();
@@ -48,25 +56,21 @@ class Connection {
   /// Returns whether to stop reading the socket, if that has changed since the last call.
   [[nodiscard]] std::optional<bool> update_reading_pause();
 
-  [[nodiscard]] bool is_closed() const {
-    return is_closed_ || (session_ && session_->is_disconnected());
-  }
-  /// Returns whether the socket has no further use.
-  [[nodiscard]] bool can_close_socket();
-  [[nodiscard]] bool has_socket() const { return has_socket_; }
-  [[nodiscard]] bool has_unacknowledged_output() const {
-    return acknowledged_size_ < written_size_;
-  }
-  /// Returns whether the OUCH session may end after the round's commit.
-  [[nodiscard]] bool is_finished() const { return is_closed() && (!is_activated_ || is_drained_); }
-  [[nodiscard]] bool is_authenticating() const {
-    return session_ && !is_activated_ && !is_closed();
-  }
+  /// Returns whether the socket of a closed connection has no further use. The kernel has yet to
+  /// deliver `buffered_size` bytes, and would discard them if the client wrote after the close.
+  [[nodiscard]] bool can_close_socket(std::size_t buffered_size);
+
+  [[nodiscard]] bool is_authenticating() const { return state_ == State::kAuthenticating; }
+  [[nodiscard]] bool is_serving() const { return state_ == State::kServing; }
+  [[nodiscard]] bool is_closed() const { return state_ >= State::kDraining; }
+  [[nodiscard]] bool is_finished() const { return state_ == State::kFinished; }
+  [[nodiscard]] bool has_socket() const { return socket_state_ != SocketState::kClosed; }
   [[nodiscard]] bool has_same_credentials(const Connection& other) const {
-    return credentials_ && other.credentials_ &&
-           credentials_->username == other.credentials_->username &&
-           credentials_->password == other.credentials_->password;
+    return logon_ && other.logon_ && logon_->credentials == other.logon_->credentials;
   }
+  [[nodiscard]] MonotonicTime get_logon_time() const { return logon_time_; }
+  /// Returns a time before which the client has sent nothing that is still unread.
+  [[nodiscard]] MonotonicTime get_socket_empty_time() const { return socket_empty_time_; }
   /// Returns whether the next on_poll has work that does not wait for an event.
   [[nodiscard]] bool has_pending_work() const { return has_pending_work_; }
   [[nodiscard]] std::uint32_t get_address() const { return address_; }
@@ -75,11 +79,17 @@ class Connection {
   [[nodiscard]] const std::string& get_output() const { return output_; }
 
  private:
-  void serve_client();
+  enum class SocketState : std::uint8_t { kReading, kPaused, kClosed };
+
+  void serve_client(SessionEngine& engine);
+  void process_reports(SessionEngine& engine);
   void process_input(SessionEngine& engine);
-  void update_logon_acceptance(const SessionEngine& engine);
-  void run_timers(SessionEngine& engine, bool is_holding);
+  void refuse_logon(const std::string& reason);
+  void start_draining();
   void drain_cancels();
+  [[nodiscard]] bool is_recovery_blocked(const SessionEngine& engine) const;
+  [[nodiscard]] bool must_unblock_recovery(const SessionEngine& engine) const;
+  [[nodiscard]] bool can_process_message(const SessionEngine& engine) const;
   [[nodiscard]] bool must_hold_requests() const;
   [[nodiscard]] bool is_request_day_uncertain() const;
   [[nodiscard]] bool must_await_clock_probe() const;
@@ -93,30 +103,22 @@ class Connection {
   MessageFramer framer_;
   InputQueue input_;
   std::string output_;
-  std::uint64_t written_size_ = 0;
-  std::uint64_t acknowledged_size_ = 0;
-  std::string client_comp_id_ = "UNKNOWN";
-  const char* logon_delay_cause_ = "";
-  MonotonicTime logon_deadline_;
-  MonotonicTime refusal_wait_start_time_;
-  MonotonicTime recovery_deadline_;    // Until this, requests wait for a recovery.
-  MonotonicTime backlog_deadline_;     // Until this, requests wait for outstanding reports.
-  MonotonicTime timer_start_time_;     // The engine's timeouts do not run before this.
-  MonotonicTime last_transfer_time_;   // When the client last sent or accepted bytes.
-  MonotonicTime acknowledgment_time_;  // When acknowledged_size_ last rose, or of the close.
-  std::optional<MonotonicTime> drain_deadline_;
-  std::optional<LogonCredentials> credentials_;
-  std::unique_ptr<Session> session_;
-  std::size_t received_message_count_ = 0;
-  std::optional<bool> is_logon_refused_;  // By the second message, until the session has that.
-  bool has_socket_ = true;
+  State state_ = State::kAwaitingLogon;
+  SocketState socket_state_ = SocketState::kReading;
   bool has_pending_work_ = false;
-  bool is_reset_requested_ = false;
-  bool is_logon_accepted_ = false;  // By the client.
-  bool is_reading_paused_ = false;
-  bool is_activated_ = false;  // The engine has been started.
-  bool is_closed_ = false;
-  bool is_drained_ = false;
+  std::optional<Logon> logon_;
+  std::unique_ptr<Session> session_;
+  const char* logon_delay_cause_ = "";
+  std::size_t queued_answer_size_ = 0;       // Since the queue of reports was last empty.
+  std::size_t undelivered_size_ = SIZE_MAX;  // Of a closed connection, at last_output_time_.
+  MonotonicTime logon_time_;
+  MonotonicTime logon_deadline_;
+  MonotonicTime recovery_deadline_;  // Until this, requests wait for a recovery.
+  MonotonicTime backlog_deadline_;   // Until this, requests wait for outstanding reports.
+  MonotonicTime drain_deadline_;
+  MonotonicTime last_output_time_;  // When the client last accepted bytes.
+  MonotonicTime socket_empty_time_;
+  MonotonicTime flow_control_end_time_;  // Until this, the client's host may be holding input.
 };
 
 }  // namespace kestrel::fix

@@ -103,21 +103,24 @@ constexpr const char* kConvertVersion3Tables = R"(
 // row of queue 3 has the first undelivered MsgSeqNum, and that of queue 4 means cancel on
 // disconnect. Queue 5 records a takeover, which PriorEpoch shows too.
 constexpr const char* kConvertVersion5Tables = R"(
-  ALTER TABLE logins ADD acknowledged_number DEFAULT 0;
-  UPDATE logins SET acknowledged_number = next_outbound - 1;
-  UPDATE logins SET acknowledged_number = min(acknowledged_number, substr(fields, 4) - 1)
-    FROM deferred_messages WHERE queue = 3 AND deferred_messages.username = logins.username;
+  CREATE TABLE sessions (
+    username PRIMARY KEY, next_outbound, next_inbound, acknowledged_number) WITHOUT ROWID;
+  INSERT INTO sessions SELECT username, next_outbound, next_inbound, next_outbound - 1 FROM logins;
+  ALTER TABLE logins DROP next_outbound;
+  ALTER TABLE logins DROP next_inbound;
+  UPDATE sessions SET acknowledged_number = min(acknowledged_number, substr(fields, 4) - 1)
+    FROM deferred_messages WHERE queue = 3 AND deferred_messages.username = sessions.username;
   WITH copies AS (
       SELECT username, count(*) AS copy_count FROM deferred_messages WHERE queue = 1
       GROUP BY username),
     reports AS (
       SELECT username, sequence_number, copy_count,
         row_number() OVER (PARTITION BY username ORDER BY sequence_number DESC) AS report_number
-      FROM copies JOIN logins USING (username) JOIN messages USING (username)
+      FROM copies JOIN sessions USING (username) JOIN messages USING (username)
       WHERE sequence_number < next_outbound
       AND text NOT GLOB '*' || char(1) || '35=[0-5A]' || char(1) || '*')
-    UPDATE logins SET acknowledged_number = min(acknowledged_number, sequence_number - 1)
-    FROM reports WHERE reports.username = logins.username AND report_number = copy_count;
+    UPDATE sessions SET acknowledged_number = min(acknowledged_number, sequence_number - 1)
+    FROM reports WHERE reports.username = sessions.username AND report_number = copy_count;
   ALTER TABLE logins ADD confirmed_day DEFAULT 0;
   ALTER TABLE logins ADD confirmed_generation DEFAULT -1;
   ALTER TABLE logins ADD first_confirmed_number DEFAULT 0;

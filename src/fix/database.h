@@ -19,7 +19,7 @@ namespace kestrel::fix {
 [[nodiscard]] Message decode_fields(const std::string& text);
 
 /// The adapter's SQLite file. All statements between two commits form one transaction. A failure
-/// is permanent and is returned by `commit`, because QuickFIX would catch and discard an exception.
+/// is permanent and is returned by `commit`, which precedes all output.
 class Database {
  public:
   enum class Durability : std::uint8_t {

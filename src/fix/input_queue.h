@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "fix/engine/session_engine.h"
+#include "fix/session_engine.h"
 
 namespace kestrel::fix {
 
@@ -11,6 +11,11 @@ class InputQueue {
  public:
   void push_message(InboundMessage message) {
     count_message(messages_.emplace_back(std::move(message)), 1);
+  }
+
+  void pop_message() {
+    count_message(messages_.front(), -1);
+    messages_.pop_front();
   }
 
   /// Passes the first message to `engine`. If that ends a sequence gap, the message that was

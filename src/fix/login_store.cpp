@@ -1,7 +1,6 @@
 #include "fix/login_store.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <cstring>
 #include <utility>
 
@@ -11,8 +10,6 @@ namespace kestrel::fix {
 namespace {
 
 constexpr int kMaxDeletedRowCount = 512;
-// Far below 0, which SQLite must not assign to an appended row. See DeferredMessage::position.
-constexpr std::int64_t kMaxPrependedPosition = -(std::int64_t{1} << 62);
 
 // UserRefNums keep rising across day rolls, so that a late report of one day cannot name an order
 // of the next. A series above kRestartOrderId restarts once the engines show that it is unused.
@@ -35,41 +32,17 @@ void visit_order_columns(auto& order, const auto& visitor) {
 
 /// Calls `visitor` with the fields of `state` after its cursor, in the schema's order.
 void visit_login_columns(auto& state, const auto& visitor) {
-  visitor(state.sequence_numbers.next_outbound, state.sequence_numbers.next_inbound,
-          state.next_order_id, state.last_serial_number, state.trading_day, state.day_index,
+  visitor(state.next_order_id, state.last_serial_number, state.trading_day, state.day_index,
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
           state.first_order_id_of_day, state.last_sending_time, state.exclusive_epoch,
-          state.last_accepted_order_id, state.account_id, state.acknowledged_number,
-          state.day_confirmation.trading_day, state.day_confirmation.generation,
-          state.day_confirmation.first_number, state.has_cancel_on_disconnect, state.granted_epoch);
+          state.last_accepted_order_id, state.account_id, state.day_confirmation.trading_day,
+          state.day_confirmation.generation, state.day_confirmation.first_number,
+          state.has_cancel_on_disconnect, state.granted_epoch);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
   return orders.empty() ? std::nullopt : std::optional{std::move(orders.front())};
-}
-
-bool is_intact_session_message(const std::string& text) {
-  return is_session_message(text) && !parse_message(text).empty();
-}
-
-/// Returns the fields with which the stored message `text` can be sent under another MsgSeqNum, or
-/// none if it belongs to the session layer.
-Message parse_stored_report(const std::string& text) {
-  if (is_intact_session_message(text)) {
-    return {};
-  }
-  if (parse_message(text).empty()) {
-    return make_news(
-        "message_lost",
-        "a stored message is corrupt; reconcile with Order Status and the trade export");
-  }
-  Message fields = decode_fields(text);  // Unlike parse_message, it keeps the Text of a News.
-  for (const Tag tag : {Tag::kBeginString, Tag::kBodyLength, Tag::kMsgSeqNum, Tag::kSenderCompId,
-                        Tag::kSendingTime, Tag::kTargetCompId, Tag::kCheckSum}) {
-    fields.erase(tag);
-  }
-  return fields;
 }
 
 }  // namespace
@@ -100,44 +73,14 @@ void LoginStore::save_state() {
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
     database_.execute_statement(
-        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
+        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
         cursor_bytes, fields...);
   });
 }
 
-void LoginStore::save_message(int sequence_number, const std::string& text) {
-  database_.execute_statement("REPLACE INTO messages VALUES (?, ?, ?)", username_, sequence_number,
-                              text);
-}
-
-std::map<int, std::string> LoginStore::load_messages(int first_number, int last_number) {
-  std::map<int, std::string> messages;
-  database_.query_rows(
-      "SELECT text, sequence_number FROM messages "
-      "WHERE username = ? AND sequence_number BETWEEN ? AND ?",
-      [&](SQLite::Statement& row) { read_columns(row, messages[row.getColumn(1).getInt()]); },
-      username_, first_number, last_number);
-  return messages;
-}
-
-/// The old messages stay for now. None can be resent, because each number is saved before its use.
-void LoginStore::reset_session() {
-  state_.sequence_numbers = {};
-  state_.acknowledged_number = 0;
-  state_.day_confirmation.first_number = 0;
-  delivery_tracker_ = {};
-  may_have_expired_rows_ = true;
-}
-
 void LoginStore::push_message(MessageQueue queue, const DeferredMessage& message) {
-  database_.execute_statement("INSERT INTO deferred_messages VALUES (nullif(?, 0), ?, ?, ?, ?)",
-                              message.position, username_, queue, message.fields, message.time);
-}
-
-void LoginStore::move_messages(MessageQueue source, MessageQueue destination) {
-  database_.execute_statement(
-      "UPDATE deferred_messages SET queue = ? WHERE username = ? AND queue = ?", destination,
-      username_, source);
+  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", username_,
+                              queue, message.fields, message.time);
 }
 
 void LoginStore::delete_messages(MessageQueue queue) {
@@ -149,75 +92,13 @@ std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
   std::optional<DeferredMessage> message;
   database_.query_rows(
       "DELETE FROM deferred_messages WHERE position = (SELECT min(position) FROM deferred_messages "
-      "WHERE username = ? AND queue = ?) RETURNING fields, time, position",
+      "WHERE username = ? AND queue = ?) RETURNING fields, time",
       [&](SQLite::Statement& row) {
-        auto& [fields, time, position] = message.emplace();
-        const bool is_unparsed = row.isColumnNull(1);  // See queue_undelivered_reports.
-        std::string text;
-        read_columns(row, text, time, position);
-        fields = is_unparsed ? parse_stored_report(text) : decode_fields(text);
+        auto& [fields, time] = message.emplace();
+        read_columns(row, fields, time);
       },
       username_, queue);
   return message;
-}
-
-void LoginStore::load_delivery_state() {
-  database_.query_rows(
-      "SELECT fields FROM deferred_messages WHERE username = ? AND queue = ?",
-      [&](SQLite::Statement& row) {
-        Message fields;
-        read_columns(row, fields);
-        saved_undelivered_number_ = std::atoi(get_field(fields, Tag::kMsgSeqNum).c_str());
-      },
-      username_, MessageQueue::kFirstUndeliveredNumber);
-  const int last_number = state_.sequence_numbers.next_outbound - 1;
-  if (saved_undelivered_number_ > 0 && saved_undelivered_number_ <= last_number) {
-    delivery_tracker_.add_reports(saved_undelivered_number_, last_number);
-  }
-}
-
-void LoginStore::save_delivery_state(bool is_required) {
-  const int number = delivery_tracker_.get_first_undelivered_number();
-  if (number == saved_undelivered_number_ || (saved_undelivered_number_ == 0 && !is_required)) {
-    return;
-  }
-  saved_undelivered_number_ = number;
-  delete_messages(MessageQueue::kFirstUndeliveredNumber);
-  if (number != 0) {
-    push_message(MessageQueue::kFirstUndeliveredNumber,
-                 {.fields = {{Tag::kMsgSeqNum, std::to_string(number)}}});
-  }
-}
-
-void LoginStore::queue_undelivered_reports() {
-  const int first_number = delivery_tracker_.get_first_undelivered_number();
-  if (first_number == 0) {
-    return;
-  }
-  delivery_tracker_ = {};
-  std::int64_t position = 0;
-  std::int64_t unconfirmed_count = 0;  // These are the newest reports.
-  database_.query_rows(
-      "SELECT (SELECT min(position) FROM deferred_messages), count(*) FROM deferred_messages "
-      "WHERE username = ? AND queue = ?",
-      [&](SQLite::Statement& row) { read_columns(row, position, unconfirmed_count); }, username_,
-      MessageQueue::kUnconfirmedReports);
-  int last_number = state_.sequence_numbers.next_outbound - 1;
-  for (; unconfirmed_count > 0 && last_number >= first_number; --last_number) {
-    const std::string text = load_messages(last_number, last_number)[last_number];
-    unconfirmed_count -= is_intact_session_message(text) ? 0 : 1;
-  }
-  if (last_number < first_number) {
-    return;
-  }
-  // Parsing would block every other login, so pop_message does it for each row without a time.
-  database_.execute_statement(
-      "WITH RECURSIVE numbers(number) AS "
-      "(SELECT ?3 UNION ALL SELECT number + 1 FROM numbers WHERE number < ?4) "
-      "INSERT INTO deferred_messages SELECT ?5 - (?4 - number), ?1, ?2, text, NULL "
-      "FROM numbers LEFT JOIN messages ON username = ?1 AND sequence_number = number",
-      username_, MessageQueue::kRefusedReports, first_number, last_number,
-      std::min(position, kMaxPrependedPosition) - 1);
 }
 
 bool LoginStore::has_messages(MessageQueue queue) {
@@ -246,10 +127,6 @@ void LoginStore::delete_expired_rows() {
         sql, [&](SQLite::Statement&) { may_have_expired_rows_ = true; }, username_, bound,
         kMaxDeletedRowCount);
   };
-  delete_rows(
-      "DELETE FROM messages WHERE username = ?1 AND sequence_number IN (SELECT sequence_number "
-      "FROM messages WHERE username = ?1 AND sequence_number >= ?2 LIMIT ?3) RETURNING 1",
-      state_.sequence_numbers.next_outbound);
   delete_rows(
       "DELETE FROM orders WHERE username = ?1 AND day_index < ?2 AND open_quantity = 0 AND "
       "order_key IN (SELECT order_key FROM orders WHERE username = ?1 ORDER BY order_key LIMIT ?3) "

@@ -4,8 +4,6 @@
 #include <vector>
 
 #include "fix/database.h"
-#include "fix/delivery_tracker.h"
-#include "fix/engine/session_engine.h"
 #include "fix/order.h"
 #include "fix/request_parser.h"
 #include "wire/ouch_messages.h"
@@ -38,48 +36,28 @@ struct DayConfirmation {
   bool operator==(const DayConfirmation&) const = default;
 };
 
-/// What a connection leaves to the login's next one. The values are stored.
+/// What a connection leaves to the login's next one. The values are stored, and 2 is
+/// that of SessionStore's reports.
 enum class MessageQueue : std::uint8_t {
   kRequests = 0,
-  kUnconfirmedReports = 1,  // Sent before the client showed whether it accepts the Logon.
-  /// Sent behind a Logon that the client refused or may have missed, or waiting behind those.
-  kRefusedReports = 2,
-  // These have at most one row, which is no message to send.
-  kFirstUndeliveredNumber = 3,  // Its MsgSeqNum is DeliveryTracker::get_first_undelivered_number.
-  kTakeover = 5,                // See LoginStore::record_takeover.
+  kTakeover = 5,  // See LoginStore::record_takeover.
 };
 
 struct DeferredMessage {
   Message fields;
-  WallTime time;              // When a request arrived.
-  std::int64_t position = 0;  // Orders a queue. push_message appends if it is 0.
+  WallTime time;  // When a request arrived.
 };
 
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
-/// method but queue_undelivered_reports does a bounded amount of work.
-class LoginStore final : public SessionStore {
+/// method does a bounded amount of work.
+class LoginStore {
  public:
   LoginStore(Database& database, std::string username, WallTime now);
 
-  SequenceNumbers& get_sequence_numbers() override { return state_.sequence_numbers; }
-  void save_message(int sequence_number, const std::string& text) override;
-  std::map<int, std::string> load_messages(int first_number, int last_number) override;
-  void reset_session() override;
-
   void push_message(MessageQueue queue, const DeferredMessage& message);
-  void move_messages(MessageQueue source, MessageQueue destination);
   void delete_messages(MessageQueue queue);
-  /// Removes and returns the oldest message of `queue`. One without fields is to be skipped.
+  /// Removes and returns the oldest message of `queue`.
   [[nodiscard]] std::optional<DeferredMessage> pop_message(MessageQueue queue);
-
-  /// Restores the delivery tracker. Call it once, before this instance stores a message.
-  void load_delivery_state();
-  /// Without `is_required`, only keeps an existing row current, which spares most rounds a commit.
-  void save_delivery_state(bool is_required);
-  [[nodiscard]] DeliveryTracker& get_delivery_tracker() { return delivery_tracker_; }
-  /// Puts the undelivered reports at the front of kRefusedReports, except for those that are in
-  /// kUnconfirmedReports. Must precede a reset. Its work is proportional to their number.
-  void queue_undelivered_reports();
 
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
   /// Finds the open order whose current or pending terms have `order_id`. Closed orders are
@@ -141,8 +119,6 @@ class LoginStore final : public SessionStore {
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
   // save_state stores changes to the following.
-  /// The client has read every message through this MsgSeqNum.
-  [[nodiscard]] int& get_acknowledged_number() { return state_.acknowledged_number; }
   [[nodiscard]] DayConfirmation& get_day_confirmation() { return state_.day_confirmation; }
   /// Of the login's newest gateway session, whether or not its recovery has ended.
   [[nodiscard]] Epoch& get_granted_epoch() { return state_.granted_epoch; }
@@ -151,8 +127,7 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }
   [[nodiscard]] MassCancel& get_mass_cancel() { return state_.mass_cancel; }
 
-  /// Deletes some of the messages from before a reset, and of the orders and requests from before
-  /// the previous trading day.
+  /// Deletes some of the orders and requests from before the previous trading day.
   void delete_expired_rows();
   [[nodiscard]] bool may_have_expired_rows() const { return may_have_expired_rows_; }
 
@@ -162,7 +137,6 @@ class LoginStore final : public SessionStore {
  private:
   struct State {
     std::optional<ouch::ExecutionCursor> execution_cursor;  // Of the executions reported.
-    SequenceNumbers sequence_numbers;
     OrderId next_order_id{1};
     std::uint64_t last_serial_number = 0;
     std::uint32_t trading_day = 1;  // 0 for a login from database version 1.
@@ -176,7 +150,6 @@ class LoginStore final : public SessionStore {
     Epoch exclusive_epoch{};
     OrderId last_accepted_order_id{};  // A higher one may be in flight at a start of day.
     AccountId account_id = kNoAccount;
-    int acknowledged_number = 0;
     DayConfirmation day_confirmation;
     bool has_cancel_on_disconnect = false;
     Epoch granted_epoch{};
@@ -193,8 +166,6 @@ class LoginStore final : public SessionStore {
   std::string username_;
   State state_;
   State saved_state_;
-  DeliveryTracker delivery_tracker_;
-  int saved_undelivered_number_ = 0;
   bool is_day_known_ = true;
   bool may_have_expired_rows_ = true;
 };

@@ -2,11 +2,17 @@
 
 #include <algorithm>
 #include <cctype>
+#include <climits>
 
-#include "fix/engine/session_engine.h"
+#include "fix/reports.h"
 
 namespace kestrel::fix {
 namespace {
+
+constexpr Duration kMaxClockSkew = 120s;
+constexpr int kMaxHeartbeatSeconds = 300;
+// A report can echo the fields of an order, of its replace, and of the request that it refuses.
+constexpr int kMaxOutboundMessageSize = 4 * kMaxMessageSize;
 
 struct FailureLimit {
   int burst_count;
@@ -27,31 +33,118 @@ bool is_canonical_username(const std::string& text) {
   });
 }
 
-}  // namespace
+auto make_field_error(const Message& fields, Tag tag, std::string_view expected_value) {
+  return make_error("{} is '{}'; expected {}", describe_tag(tag), get_field(fields, tag),
+                    expected_value);
+}
 
-Result<LogonCredentials> parse_logon(const std::string& text) {
-  if (const std::string error = find_logon_error(text); !error.empty()) {
-    return make_error("{}", error);
-  }
-  const Message message = parse_message(text);
-  const std::string sender = get_field(message, Tag::kSenderCompId);
-  if (const std::string name = get_field(message, Tag::kUsername); name != sender) {
-    return make_error("Username (553) is '{}'; expected '{}'", name, sender);
+Result<LogonCredentials> parse_credentials(const Message& fields) {
+  const std::string sender = get_field(fields, Tag::kSenderCompId);
+  if (get_field(fields, Tag::kUsername) != sender) {
+    return make_field_error(fields, Tag::kUsername, fmt::format("'{}'", sender));
   }
   const auto username = pad_text<Username>(sender);
   if (!username || !is_canonical_username(sender)) {
     return make_error("Username (553) '{}' is not 1 to {} characters in upper case", sender,
                       sizeof(Username));
   }
-  const auto password = pad_text<Password>(get_field(message, Tag::kPassword));
+  const auto password = pad_text<Password>(get_field(fields, Tag::kPassword));
   if (!password) {
     return make_error("Password (554) exceeds {} characters", sizeof(Password));
   }
-  LogonCredentials credentials{*username, *password};
-  if (get_field(message, Tag::kResetSeqNumFlag) != "Y") {
-    credentials.sequence_number = std::stoi(message.at(Tag::kMsgSeqNum));
+  return LogonCredentials{*username, *password};
+}
+
+/// Checks the fields that `Logon` does not keep.
+Result<> check_logon(const DecodedMessage& decoded) {
+  const auto& [fields, error] = decoded;
+  if (fields.empty()) {
+    return make_error("the Logon is malformed or has a wrong CheckSum (10)");
   }
-  return credentials;
+  for (const auto& [tag, expected_value] : {std::pair{Tag::kBeginString, kBeginString},
+                                            {Tag::kMsgType, message_type::kLogon},
+                                            {Tag::kTargetCompId, kAdapterCompId},
+                                            {Tag::kEncryptMethod, "0"}}) {
+    if (get_field(fields, tag, expected_value) != expected_value) {
+      return make_field_error(fields, tag, expected_value);
+    }
+  }
+  if (!error.text.empty()) {
+    return make_error("{}{}", error.tag == Tag{} ? "" : describe_tag(error.tag) + ": ", error.text);
+  }
+  if (get_field(fields, Tag::kTestMessageIndicator) == "Y") {
+    return make_field_error(fields, Tag::kTestMessageIndicator, "N, because every order is real");
+  }
+  if (fields.contains(Tag::kRawData)) {
+    return make_error("RawData (96) is not supported; authenticate with Password (554)");
+  }
+  if (fields.contains(Tag::kMaxMessageSize) &&
+      get_number(fields, Tag::kMaxMessageSize) < kMaxOutboundMessageSize) {
+    return make_field_error(fields, Tag::kMaxMessageSize,
+                            fmt::format("at least {}", kMaxOutboundMessageSize));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Logon> parse_logon(const InboundMessage& input, ClockReading now,
+                          const LogonCredentials* session_credentials) {
+  DecodedMessage decoded = decode_message(input);
+  KESTREL_RETURN_IF_ERROR(check_logon(decoded));
+  Message& fields = decoded.fields;
+  if (session_credentials != nullptr) {
+    fields.emplace(Tag::kUsername, trim_text(session_credentials->username));
+    fields.emplace(Tag::kPassword, trim_text(session_credentials->password));
+  }
+  const Result<LogonCredentials> credentials = parse_credentials(fields);
+  KESTREL_RETURN_IF_ERROR(credentials);
+  Logon logon{.credentials = *credentials,
+              .sequence_number = get_number(fields, Tag::kMsgSeqNum),
+              .is_reset = get_field(fields, Tag::kResetSeqNumFlag) == "Y",
+              .heartbeat_interval = get_number(fields, Tag::kHeartBtInt) * 1s};
+  if (session_credentials != nullptr && (*credentials != *session_credentials || !logon.is_reset)) {
+    return make_error("a Logon within a session needs its credentials and ResetSeqNumFlag (141)");
+  }
+  // Without heartbeats, a dead connection would block its login indefinitely.
+  if (logon.heartbeat_interval < 1s || logon.heartbeat_interval > kMaxHeartbeatSeconds * 1s) {
+    return make_field_error(fields, Tag::kHeartBtInt, fmt::format("1 to {}", kMaxHeartbeatSeconds));
+  }
+  if (!has_accurate_sending_time(fields, input, now)) {
+    return make_field_error(fields, Tag::kSendingTime, "about " + format_timestamp(now.wall));
+  }
+  if (logon.sequence_number < 1 || logon.sequence_number == INT_MAX) {
+    return make_field_error(fields, Tag::kMsgSeqNum, fmt::format("1 to {}", INT_MAX - 1));
+  }
+  if (logon.is_reset && logon.sequence_number != 1) {
+    return make_field_error(fields, Tag::kMsgSeqNum, "1 with ResetSeqNumFlag");
+  }
+  if (fields.contains(Tag::kNextExpectedMsgSeqNum)) {
+    logon.next_expected_number = get_number(fields, Tag::kNextExpectedMsgSeqNum);
+    if (logon.next_expected_number < 1 || (logon.is_reset && logon.next_expected_number != 1)) {
+      return make_field_error(fields, Tag::kNextExpectedMsgSeqNum,
+                              logon.is_reset ? "1 with ResetSeqNumFlag" : "at least 1");
+    }
+  }
+  return logon;
+}
+
+bool has_accurate_sending_time(const Message& fields, const InboundMessage& input,
+                               ClockReading now) {
+  const Duration wait_duration = now.monotonic - input.min_receive_time;
+  const std::string time = truncate_to_seconds(get_field(fields, Tag::kSendingTime));
+  return time >= truncate_to_seconds(format_timestamp(now.wall - wait_duration - kMaxClockSkew)) &&
+         time <= format_timestamp(now.wall + kMaxClockSkew);
+}
+
+std::string format_logon_refusal(const std::string& target_comp_id, const std::string& reason,
+                                 WallTime now) {
+  return encode_message({{Tag::kMsgType, message_type::kLogout},
+                         {Tag::kMsgSeqNum, "1"},
+                         {Tag::kSenderCompId, kAdapterCompId},
+                         {Tag::kSendingTime, format_timestamp(now)},
+                         {Tag::kTargetCompId, target_comp_id},
+                         {Tag::kText, reason}});
 }
 
 bool LogonThrottle::start_attempt(std::uint32_t address, const Username& username,

@@ -9,17 +9,39 @@
 #include "core/padded_text.h"
 #include "core/result.h"
 #include "core/time.h"
+#include "fix/engine/message.h"
 
 namespace kestrel::fix {
 
 struct LogonCredentials {
   Username username;
   Password password;
-  std::optional<int> sequence_number;  // Absent with ResetSeqNumFlag.
+
+  bool operator==(const LogonCredentials&) const = default;
 };
 
-/// Validates the first message of a connection. A gateway verifies the credentials.
-[[nodiscard]] Result<LogonCredentials> parse_logon(const std::string& text);
+/// A valid Logon.
+struct Logon {
+  LogonCredentials credentials;
+  int sequence_number = 1;
+  bool is_reset = false;
+  std::chrono::seconds heartbeat_interval{};
+  std::optional<int> next_expected_number;
+};
+
+/// Validates a Logon. A gateway verifies the credentials. For a Logon within a session, they must
+/// be absent or equal `session_credentials`.
+[[nodiscard]] Result<Logon> parse_logon(const InboundMessage& input, ClockReading now,
+                                        const LogonCredentials* session_credentials = nullptr);
+
+/// Returns whether the SendingTime of `fields`, which are those of `input`, is within the permitted
+/// clock skew. A wait in this host is no skew.
+[[nodiscard]] bool has_accurate_sending_time(const Message& fields, const InboundMessage& input,
+                                             ClockReading now);
+
+/// Returns a Logout that belongs to no session, and so uses none of its sequence numbers.
+[[nodiscard]] std::string format_logon_refusal(const std::string& target_comp_id,
+                                               const std::string& reason, WallTime now);
 
 /// Limits the logons that do not succeed, for each client address and for each pair of address and
 /// username. Failures from one address never delay another, so they cannot lock a login out.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/decimal.h"
-#include "fix/engine/session_engine.h"
 #include "wire/ouch.h"
 
 namespace kestrel::fix {

@@ -1,7 +1,5 @@
 #include "fix/session.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cstdint>
 
 #include "wire/ouch.h"
@@ -12,22 +10,12 @@ namespace {
 constexpr std::size_t kReadSize = 64 << 10;
 constexpr Duration kEpochQueryInterval = 100ms;
 constexpr Duration kEndMarkerTimeout = 500ms;  // The marker waits for every engine.
-constexpr int kMaxRepeatedReportsPerSlice = 512;
-constexpr int kMaxLoggedRefusalsPerSecond = 100;
-constexpr const char* kUnsentMarker = "N";  // PossResend of a queued report that was never sent.
-
-bool is_refusal(const Message& report) {
-  return report.contains(Tag::kOrdRejReason) || report.contains(Tag::kCxlRejReason) ||
-         report.contains(Tag::kMassCancelRejectReason) ||
-         report.contains(Tag::kBusinessRejectReason);
-}
 
 }  // namespace
 
 Session::Session(AdapterContext& context, const LogonCredentials& credentials,
-                 WallTime connect_time, std::string& output)
+                 WallTime connect_time)
     : context_{context},
-      output_{output},
       store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
       tracker_{store_, context.now.wall, *this, connect_time},
       socket_{context.gateway_addresses},
@@ -73,72 +61,12 @@ void Session::poll_gateway() {
   client_.on_poll(context_.now.monotonic);
 }
 
-void Session::start_engine(bool is_reset_requested) {
-  engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
-  store_.load_delivery_state();
-  // The previous Logon's answer may not have reached the client, and a reset prevents a resend.
-  if (is_reset_requested) {
-    store_.queue_undelivered_reports();
-    store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
-  } else {
-    engine_->expect_resend(get_delivery_tracker().get_first_undelivered_number());
-    store_.delete_messages(MessageQueue::kUnconfirmedReports);
-  }
-}
-
-void Session::on_logon_answer(bool is_refusal) {
-  has_logon_answer_ = true;
-  is_logon_refused_ = is_refusal;
-  if (is_refusal) {
-    is_repeating_reports_ = false;  // The rest stay queued for the next Logon.
-    store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
-    if (engine_ && first_unconfirmed_number_) {  // A resend would deliver a second copy.
-      engine_->discard_stored_messages(*first_unconfirmed_number_);
-    }
-  } else {
-    store_.delete_messages(MessageQueue::kUnconfirmedReports);
-  }
-}
-
-void Session::repeat_refused_reports() {
-  for (int count = 0; is_repeating_reports_ && count < kMaxRepeatedReportsPerSlice; ++count) {
-    std::optional<DeferredMessage> report = store_.pop_message(MessageQueue::kRefusedReports);
-    is_repeating_reports_ = report.has_value();
-    is_queuing_reports_ &= is_repeating_reports_;
-    queued_answer_size_ = is_queuing_reports_ ? queued_answer_size_ : 0;
-    if (report && !report->fields.empty()) {
-      if (report->fields.emplace(Tag::kPossResend, "Y").first->second == kUnsentMarker) {
-        report->fields.erase(Tag::kPossResend);
-      }
-      send_report(report->fields, report->position);
-    }
-  }
-}
-
 void Session::process_slice() {
-  repeat_refused_reports();
-  if (is_repeating_reports_) {
-    return;
-  }
   tracker_.process_slice();
   request_handler_.process_deferred_requests();
   if (store_.may_have_expired_rows()) {
     store_.delete_expired_rows();
   }
-}
-
-void Session::process_mass_cancel_slice() {
-  if (tracker_.has_mass_cancel()) {
-    tracker_.process_slice();
-    request_handler_.process_deferred_requests();
-  }
-}
-
-void Session::process_blocked_recovery_slice() {
-  is_repeating_reports_ = true;
-  is_queuing_reports_ = true;
-  tracker_.process_slice();
-  request_handler_.process_deferred_requests();
 }
 
 bool Session::has_pending_cancels() {
@@ -148,6 +76,7 @@ bool Session::has_pending_cancels() {
 void Session::save_state() {
   if (engine_) {
     store_.save_state();
+    engine_->save_state();
   }
 }
 
@@ -160,40 +89,18 @@ void Session::stop_engine() {
 }
 
 void Session::flush_gateway_output() {
-  is_flushing_ = !is_gateway_closed_;
+  is_flushing_ = state_ != State::kClosed;
   client_.flush();
   is_flushing_ = false;
 }
 
 void Session::on_fix_request(const Message& request, WallTime arrival_time) {
-  context_.request_count.add();
   request_handler_.on_request(request, arrival_time);
-}
-
-void Session::on_fix_refusal(const std::string& cause) {
-  context_.refusal_count.add();
-  if (context_.now.monotonic >= log_interval_end_) {
-    log_interval_end_ = context_.now.monotonic + 1s;
-    logged_refusal_count_ = 0;
-  }
-  if (++logged_refusal_count_ <= kMaxLoggedRefusalsPerSecond) {
-    spdlog::info("login {}: {:.300}", get_username(), cause);
-  }
-}
-
-void Session::on_fix_message_lost(int sequence_number) {
-  spdlog::error("the stored message {} of login {} is corrupt or missing", sequence_number,
-                get_username());
-}
-
-void Session::on_fix_disconnect(const std::string& cause) {
-  is_disconnected_ = true;
-  spdlog::info("login {} is logged out: {:.200}", get_username(), cause);
 }
 
 void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginAccepted& /*login*/,
                                bool is_resumed) {
-  is_authenticated_ = true;
+  state_ = State::kAuthenticated;
   if (!is_resumed) {
     context_.recovery_count.add();
     recovery_executed_quantities_.clear();
@@ -276,35 +183,8 @@ void Session::send_cancel(const Order& order, Quantity open_quantity) {
 }
 
 void Session::send_report(const Message& report) {
-  if (!is_queuing_reports_) {
-    send_report(report, 0);
-    return;
-  }
-  DeferredMessage message{.fields = report};
-  message.fields.emplace(Tag::kPossResend, kUnsentMarker);
-  if (!is_recovery_blocked(/*is_output_busy=*/true)) {
-    queued_answer_size_ += encode_fields(report).size();
-  }
-  store_.push_message(MessageQueue::kRefusedReports, message);
-}
-
-void Session::send_report(const Message& report, std::int64_t queue_position) {
   KESTREL_ASSERT(engine_, "login {} has a report without a FIX session", get_username());
-  context_.report_count.add();
-  if (is_refusal(report)) {
-    on_fix_refusal(
-        fmt::format("ClOrdID {:.64} was refused: {}",
-                    get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)),
-                    get_field(report, Tag::kText)));
-  }
-  const int number = store_.get_sequence_numbers().next_outbound;
-  get_delivery_tracker().add_reports(number, number);
-  if (!has_logon_answer_) {
-    store_.push_message(MessageQueue::kUnconfirmedReports,
-                        {.fields = report, .position = queue_position});
-    first_unconfirmed_number_ = first_unconfirmed_number_.value_or(number);
-  }
-  engine_->send_message(report);
+  engine_->send_report(report);
 }
 
 }  // namespace kestrel::fix

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "fix/adapter_context.h"
-#include "fix/logon.h"
 #include "fix/request_handler.h"
+#include "fix/session_engine.h"
 
 namespace kestrel::fix {
 
@@ -10,14 +10,17 @@ namespace kestrel::fix {
 /// stores nothing. It writes nothing to a socket outside `flush_gateway_output`.
 class Session final : SessionListener, OrderTracker::Output, ClientTransport, ClientTap {
  public:
-  /// Appends FIX output to `output`.
-  Session(AdapterContext& context, const LogonCredentials& credentials, WallTime connect_time,
-          std::string& output);
+  /// Of the OUCH session.
+  enum class State : std::uint8_t { kAuthenticating, kAuthenticated, kClosed };
 
-  /// Call once, if `is_authenticated` and no other Session of this login has an engine.
-  void start_engine(bool is_reset_requested);
-  /// Takes the outcome of the client's first message after its Logon. Requires an engine.
-  void on_logon_answer(bool is_refusal);
+  Session(AdapterContext& context, const LogonCredentials& credentials, WallTime connect_time);
+
+  /// Answers `logon`. Call once, if `is_authenticated` and no other Session of this login has an
+  /// engine. Appends FIX output to `output`.
+  void start_engine(const Logon& logon, std::string& output) {
+    engine_.emplace(context_, logon.credentials, static_cast<SessionListener&>(*this), output);
+    engine_->accept_logon(logon);
+  }
   /// Saves the state for the last time. Only the OUCH session continues.
   void stop_engine();
   [[nodiscard]] SessionEngine* get_engine() { return engine_ ? &*engine_ : nullptr; }
@@ -30,22 +33,11 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   }
   /// Ends the OUCH session. Neither poll_gateway nor disconnect_gateway may follow.
   void close_gateway() {
-    is_gateway_closed_ = true;
+    state_ = State::kClosed;
     socket_.close();
   }
-  /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
+  /// Runs one slice of the work on stored orders. Requires an engine.
   void process_slice();
-  void process_mass_cancel_slice();
-  /// Returns whether the tracker would be current but for the reports that are yet to be repeated,
-  /// or but for other output if `is_output_busy`.
-  [[nodiscard]] bool is_recovery_blocked(bool is_output_busy) const {
-    return (is_repeating_reports_ || (is_output_busy && !is_logon_refused_)) &&
-           tracker_.is_ready() && !tracker_.is_current();
-  }
-  /// Runs one slice of a blocked recovery. Until the repetition ends, new reports join its queue.
-  void process_blocked_recovery_slice();
-  /// Returns the bytes that have joined that queue, other than a recovery's, since it was empty.
-  [[nodiscard]] std::size_t get_queued_answer_size() const { return queued_answer_size_; }
   /// From now on, requests can only reduce orders, and a failover takes the account only if no
   /// other session has had it.
   void on_connection_end() {
@@ -55,24 +47,19 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void set_clock_offset(Duration offset) { request_handler_.set_clock_offset(offset); }
   /// Must precede each commit.
   void save_state();
-  /// See LoginStore::save_delivery_state. Requires that start_engine has been called.
-  void save_delivery_state(bool is_required) { store_.save_delivery_state(is_required); }
-  [[nodiscard]] DeliveryTracker& get_delivery_tracker() { return store_.get_delivery_tracker(); }
   /// Must directly follow a commit.
   void flush_gateway_output();
 
   [[nodiscard]] const std::string& get_username() const { return store_.get_username(); }
-  [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
+  [[nodiscard]] bool is_authenticated() const { return state_ == State::kAuthenticated; }
   [[nodiscard]] bool is_ready() const { return tracker_.is_ready(); }
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
   [[nodiscard]] WallTime get_day_start_time() const { return store_.get_day_start_time(); }
-  [[nodiscard]] int get_next_inbound_number() { return store_.get_sequence_numbers().next_inbound; }
   [[nodiscard]] bool has_pending_work() const {
-    return is_repeating_reports_ || tracker_.has_pending_work() || store_.may_have_expired_rows();
+    return tracker_.has_pending_work() || store_.may_have_expired_rows();
   }
   /// Returns whether a cancel or reduction may have yet to take effect at its engine.
   [[nodiscard]] bool has_pending_cancels();
-  [[nodiscard]] bool is_disconnected() const { return is_disconnected_; }
   [[nodiscard]] auto get_stop_reason() const { return client_.get_stop_reason(); }
   [[nodiscard]] pollfd get_poll_entry() const {
     return socket_.get_poll_entry(client_.get_output_size() > 0);
@@ -80,18 +67,11 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
  private:
   void on_fix_request(const Message& request, WallTime arrival_time) override;
-  void on_fix_output(const std::string& text) override { output_ += text; }
-  void on_fix_refusal(const std::string& cause) override;
-  void on_fix_message_lost(int sequence_number) override;
-  void on_fix_disconnect(const std::string& cause) override;
 
-  void repeat_refused_reports();
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.
   [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;
   void send_report(const Message& report) override;
-  /// A repeated report keeps its `queue_position`, so that it precedes those not yet repeated.
-  void send_report(const Message& report, std::int64_t queue_position);
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
   void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
@@ -105,7 +85,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_report(Bytes message) override;
 
   AdapterContext& context_;
-  std::string& output_;
   LoginStore store_;
   OrderTracker tracker_;
   ClientSocket socket_;
@@ -118,26 +97,15 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   // Restated in a recovery that lacks its end marker, which is overdue at the deadline.
   std::vector<OrderId> restated_order_ids_;
   MonotonicTime end_marker_deadline_;
-  std::size_t queued_answer_size_ = 0;
   // By the reports of an unfinished recovery, which neither the library nor the store has applied.
   std::map<OrderId, Quantity> recovery_executed_quantities_;
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
   Epoch epoch_{};                    // The newest that a gateway has reported for this session.
   MonotonicTime epoch_query_time_;   // The earliest for the next query.
-  bool is_authenticated_ = false;
-  bool is_disconnected_ = false;
+  State state_ = State::kAuthenticating;
   bool is_flushing_ = false;
-  bool is_gateway_closed_ = false;
-  bool has_logon_answer_ = false;
-  bool is_logon_refused_ = false;
-  std::optional<int>
-      first_unconfirmed_number_;      // MsgSeqNum of the first report before that answer.
-  bool is_repeating_reports_ = true;  // MessageQueue::kRefusedReports may have more.
-  bool is_queuing_reports_ = false;   // New reports are appended to that queue.
   bool is_day_requested_ = false;
-  MonotonicTime log_interval_end_;
-  int logged_refusal_count_ = 0;  // In that interval.
 };
 
 }  // namespace kestrel::fix

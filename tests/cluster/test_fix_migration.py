@@ -59,7 +59,8 @@ def test_conversion_of_version_5_keeps_the_delivery_state(fix_adapter):
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
         assert database.execute(
-            "SELECT acknowledged_number, has_cancel_on_disconnect FROM logins ORDER BY username"
+            "SELECT acknowledged_number, has_cancel_on_disconnect "
+            "FROM sessions JOIN logins USING (username) ORDER BY username"
         ).fetchall() == [(3, 0), (5, 0), (8, 0), (3, 1), (3, 0)]
         assert database.execute(
             "SELECT username, queue FROM deferred_messages").fetchall() == [("U00003", 2)] * 2

@@ -853,6 +853,7 @@ def test_next_logon_completes_cancel_on_disconnect(proxied_adapter, has_crash):
     connection = log_on(proxied_adapter)
     connection.enter_order("a")
     if has_crash:
+        connection.acknowledge_reports()
         proxied_adapter.stop_process()
         proxied_adapter.start_process()
     else:
@@ -906,6 +907,7 @@ def test_cancel_on_disconnect_spares_the_orders_that_another_login_has_taken(fix
     cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
     connection = log_on(fix_adapter)
     connection.enter_order("a")
+    connection.acknowledge_reports()
     assert open_session(cluster, "DESK").restated_orders == {1: 10}
     connection.expect_message(MsgType=5)
     expect_open_order(log_on_with_reset(fix_adapter), "a")
@@ -919,6 +921,7 @@ def test_overdue_end_marker_spares_the_orders_that_no_disconnect_cancels(fix_ada
     connection = log_on(fix_adapter)
     connection.enter_order("a")
     if has_takeover:
+        connection.acknowledge_reports()
         assert open_session(cluster, "DESK").restated_orders == {1: 10}
         connection.expect_message(MsgType=5)
     else:

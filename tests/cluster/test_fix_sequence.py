@@ -130,7 +130,9 @@ def test_slow_readers_heartbeats_and_cancels_are_processed(fix_adapter):
 def test_impossible_resend_ranges_get_no_gap_fill(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
-    connection.send_message(dict(MsgType=2, BeginSeqNo=3, EndSeqNo=0))  # Nothing is missing.
+    connection.acknowledge_reports()
+    # Nothing is missing.
+    connection.send_message(dict(MsgType=2, BeginSeqNo=connection.last_number + 1, EndSeqNo=0))
     for first_number, end_number, expected_tag in [(50, 60, 7), (2, 1, 16), (-1, 0, 7)]:
         connection.send_message(dict(MsgType=2, BeginSeqNo=first_number, EndSeqNo=end_number))
         connection.expect_message(MsgType=3, RefTagID=expected_tag)
@@ -141,20 +143,19 @@ def test_impossible_resend_ranges_get_no_gap_fill(fix_adapter):
                                        "DELETE FROM messages"])
 def test_resend_names_a_corrupt_message_and_continues(fix_adapter, statement):
     connection = log_on(fix_adapter)
-    for client_order_id in "abc":
-        connection.enter_order(client_order_id)
+    numbers = [connection.enter_order(client_order_id)["MsgSeqNum"] for client_order_id in "abc"]
     connection.log_out()
     fix_adapter.stop_process()
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
-        database.executescript(f"{statement} WHERE sequence_number = 3")
+        database.executescript(f"{statement} WHERE sequence_number = {numbers[1]}")
     fix_adapter.start_process()
     connection = log_on(fix_adapter, connection.next_number)
-    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=4))
-    connection.expect_message(MsgSeqNum=2, ClOrdID="a")
-    connection.expect_message(MsgSeqNum=3, Headline="message_lost", PossDupFlag="Y")
-    connection.expect_message(MsgSeqNum=4, ClOrdID="c")
-    fix_adapter.wait_for_log_message("stored message 3 of login U00001 is corrupt")
+    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=numbers[2]))
+    connection.expect_message(MsgSeqNum=numbers[0], ClOrdID="a")
+    connection.skip_to_message(MsgSeqNum=numbers[1], Headline="message_lost", PossDupFlag="Y")
+    connection.skip_to_message(MsgSeqNum=numbers[2], ClOrdID="c")
+    fix_adapter.wait_for_log_message(f"stored message {numbers[1]} of login U00001 is corrupt")
 
 
 @pytest.mark.parametrize("has_resent", [False, True])
@@ -163,9 +164,11 @@ def test_stop_sends_no_logout_to_a_client_that_may_be_missing_messages(fix_adapt
     connection.enter_order("a")
     connection.log_out()
     connection = log_on(fix_adapter, connection.next_number)
+    connection.is_answering = False
+    connection.expect_message(MsgType=1)
     if has_resent:
         connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=0))
-        connection.skip_to_message(MsgType=4)
+        connection.skip_to_message(MsgType=1)
     assert fix_adapter.stop_process(signal.SIGTERM) == 0
     if has_resent:
         connection.expect_message(MsgType=5)
@@ -178,6 +181,7 @@ def test_reports_wait_for_a_logon_that_the_client_accepts(fix_adapter, tmp_path,
                                                           has_old_copy):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
+    connection.acknowledge_reports()
     shutil.copytree(fix_adapter.state_directory, tmp_path / "old")
     connection.log_out()
     fix_adapter.stop_process()
@@ -187,6 +191,7 @@ def test_reports_wait_for_a_logon_that_the_client_accepts(fix_adapter, tmp_path,
         open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
     fix_adapter.start_process()
     connection = log_on(fix_adapter, connection.next_number)
+    connection.is_answering = False
     connection.expect_message(MsgType=2)
     wait_until(lambda: fix_adapter.fetch_metric("fix_unready_sessions") == 0)
     connection.send_message(dict(MsgType=5))  # As an initiator does for a low MsgSeqNum.
@@ -207,75 +212,26 @@ def test_reports_wait_for_a_logon_that_the_client_accepts(fix_adapter, tmp_path,
     log_on(fix_adapter, connection.next_number).wait_until_recovered()
 
 
-def test_client_has_time_to_refuse_a_logon_without_a_gap(fix_adapter):
+@pytest.mark.parametrize("is_reset", [False, True])
+@pytest.mark.parametrize("text", ["MsgSeqNum too low", "bad sequence number", None])
+def test_no_report_follows_a_refused_logon(fix_adapter, text, is_reset):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
     connection.log_out()
     open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
-    start_time = time.monotonic()
-    log_on(fix_adapter, connection.next_number).expect_message(ExecType="F")
-    assert time.monotonic() - start_time >= 0.5
-
-
-@pytest.mark.parametrize("text", ["MsgSeqNum too low, expecting 9 but received 4", "end of shift"])
-def test_only_a_refusal_repeats_reports_and_only_once(fix_adapter, text):
-    connection = log_on(fix_adapter)
-    connection.log_out()
-    open_session(fix_adapter.cluster).enter_order(10)
     connection = log_on(fix_adapter, connection.next_number)
-    execution_id = connection.expect_message(ExecType="D")["ExecID"]
-    # QuickFIX disconnects directly after its Logout, so the adapter can read both at once.
-    fix_adapter.process.send_signal(signal.SIGSTOP)
+    connection.is_answering = False
+    connection.expect_message(MsgType=1)
+    wait_until(lambda: fix_adapter.fetch_metric("fix_unready_sessions") == 0)
     connection.send_message(dict(MsgType=5, Text=text))
-    connection.socket.shutdown(socket.SHUT_WR)
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    wait_until(lambda: connection.receive_message() is None, "the close of the FIX connection")
+    connection.expect_message(MsgType=5)
     assert fix_adapter.stop_process(signal.SIGTERM) == 0
     fix_adapter.start_process()
-    if "too low" in text:
-        connection = log_on_with_reset(fix_adapter)
-        connection.send_message(make_status_request("OUCH-1"))
-        connection.expect_message(ExecType="D", ExecID=execution_id, PossResend="Y")
-        connection.expect_message(ExecType="I")
-        connection.log_out()
+    connection = (log_on_with_reset(fix_adapter) if is_reset
+                  else log_on(fix_adapter, connection.next_number))
+    assert "PossResend" not in connection.expect_message(ExecType="F", ClOrdID="a")
+    connection.log_out()
     log_on_with_reset(fix_adapter).wait_until_recovered()
-
-
-def test_resend_omits_the_reports_behind_a_refused_logon(fix_adapter):
-    connection = log_on(fix_adapter)
-    connection.enter_order("a")
-    connection.log_out()
-    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
-    connection = log_on(fix_adapter, connection.next_number)
-    connection.expect_message(ExecType="F")
-    connection.send_message(dict(MsgType=5, Text="MsgSeqNum too low"))
-    connection.expect_message(MsgType=5)
-    connection = log_on(fix_adapter, connection.next_number)
-    number = connection.expect_message(ExecType="F", PossResend="Y")["MsgSeqNum"]
-    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=0))
-    connection.expect_message(ExecType=0, ClOrdID="a")
-    connection.expect_message(MsgType=4, NewSeqNo=number)
-    connection.expect_message(ExecType="F", MsgSeqNum=number)
-
-
-@pytest.mark.parametrize("text", ["MsgSeqNum too low", pytest.param(
-    "bad sequence number", marks=pytest.mark.xfail(
-        reason="links-4: only its Text identifies a late refusal", raises=pytest.fail.Exception,
-        strict=True))])
-def test_report_survives_a_late_refusal_of_the_logon(fix_adapter, text):
-    connection = log_on(fix_adapter)
-    connection.enter_order("a")
-    connection.log_out()
-    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
-    connection = log_on(fix_adapter, connection.next_number)
-    connection.expect_message(ExecType="F")  # A client that refuses the Logon discards it.
-    connection.send_message(dict(MsgType=5, Text=text))
-    connection.expect_message(MsgType=5)
-    connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
-    connection.expect_message(MsgType="A")
-    connection.send_message(make_status_request("a"))
-    if (report := connection.expect_message(ClOrdID="a"))["ExecType"] != "F":
-        pytest.fail(f"no Trade precedes {report}")
 
 
 def disconnect_silently(fix_adapter, connection):
@@ -294,7 +250,8 @@ def log_on_with_repeated_trades(fix_adapter, trade_count, **order_fields):
     connection.log_out()
     sell_single_shares(open_session(fix_adapter.cluster, 2), trade_count)
     connection = log_on_with_reset(fix_adapter)
-    expect_all_trades(connection, trade_count)
+    connection.is_answering = False
+    connection.skip_to_message(ExecType="F", CumQty=trade_count)
     disconnect_silently(fix_adapter, connection)
     return log_on_with_reset(fix_adapter)
 
@@ -385,13 +342,11 @@ def test_requests_take_effect_before_repeated_reports_are_read(fix_adapter, has_
     connection.send_message(make_order("b"))
     connection.send_message(make_cancel("c", "a"))
     wait_until(lambda: fetch_open_order_count() == 1)
-    first_quantity = 1
-    if has_second_reset:  # It discards the reports in transit, and keeps the queued ones.
+    if has_second_reset:
         wait_until(lambda: fix_adapter.fetch_metric("fix_requests_total") == 3)
         disconnect_silently(fix_adapter, connection)
         connection = log_on_with_reset(fix_adapter)
-        first_quantity = int(connection.expect_message(ExecType="F")["CumQty"]) + 1
-    for executed_quantity in range(first_quantity, trade_count + 1):
+    for executed_quantity in range(1, trade_count + 1):
         connection.expect_message(ExecType="F", CumQty=executed_quantity, PossResend="Y")
     assert "PossResend" not in connection.expect_message(MsgType=9, ClOrdID="c", CxlRejReason=0)
     connection.expect_message(ExecType=0, ClOrdID="b")
@@ -405,9 +360,10 @@ def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):
     reports = []
     for _ in range(2):  # The client sends only its Logon, as if the answer was lost.
         connection = log_on_with_reset(fix_adapter)
+        connection.is_answering = False
         reports.append(connection.expect_message(ExecType="F"))
         connection.socket.shutdown(socket.SHUT_WR)
-        assert connection.receive_message() is None
+        wait_until(lambda: connection.receive_message() is None, "the close of the connection")
     assert [report.get("PossResend") for report in reports] == [None, "Y"]
     connection = log_on_with_reset(fix_adapter)
     connection.expect_message(ExecType="F", ExecID=reports[0]["ExecID"], PossResend="Y")
@@ -435,25 +391,30 @@ def test_reject_is_resent(fix_adapter):
     connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
     connection.expect_message(MsgType=4, NewSeqNo=2)
     connection.expect_message(MsgType=3, MsgSeqNum=2, PossDupFlag="Y", RefTagID=5000, Text=text)
-    connection.expect_message(MsgType=4, MsgSeqNum=3, NewSeqNo=5)
+    connection.expect_message(MsgType=4, MsgSeqNum=3, NewSeqNo=6)
 
 
 def test_one_resend_answers_the_waiting_requests_that_it_covers(fix_adapter):
     connection = log_on(fix_adapter)
-    for client_order_id in "abc":
-        connection.enter_order(client_order_id)
-    ranges = [(3, 3), (3, 3), (3, 0), (3, 0), (4, 4), (2, 2)]
+    connection.wait_until_recovered()
+    connection.acknowledge_reports()
+    connection.socket.sendall(  # One round answers them, so no TestRequest comes between.
+        b"".join(connection.encode_message(make_status_request(name)) for name in "abc"))
+    a, b, c = (connection.expect_message(ClOrdID=name)["MsgSeqNum"] for name in "abc")
+    connection.acknowledge_reports()
+    ranges = [(b, b), (b, b), (b, c), (b, c), (c, c), (a, a)]
     requests = [dict(MsgType=2, BeginSeqNo=first, EndSeqNo=last) for first, last in ranges]
     connection.socket.sendall(b"".join(map(connection.encode_message, requests)))
-    for number in [3, 3, 4, 2]:
+    for number in [b, b, c, a]:
         connection.expect_message(MsgSeqNum=number)
     connection.send_message(requests[-1])  # It follows the resend, so it needs another.
-    connection.expect_message(MsgSeqNum=2)
+    connection.expect_message(MsgSeqNum=a)
 
 
 def test_closed_connection_builds_no_resend(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
+    connection.acknowledge_reports()
     fix_adapter.stop_process()
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:

@@ -12,11 +12,12 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
-                         make_order, make_status_request, sell_single_shares)
+from support.fix import (RawConnection, check_fields, format_time, log_on, log_on_with_reset,
+                         make_cancel, make_order, make_status_request, pause_adapter,
+                         sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import TIMEOUT_SECONDS, sleep_until, wait_until
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
@@ -79,11 +80,13 @@ def test_hold_starts_at_the_logon(fix_adapter):
 
 def test_invalid_reset_within_a_session_keeps_the_stored_messages(fix_adapter):
     connection = log_on(fix_adapter)
-    connection.enter_order("a")
+    number = connection.enter_order("a")["MsgSeqNum"]
+    connection.acknowledge_reports()
     connection.send_logon(MsgSeqNum=1, ResetSeqNumFlag="Y", SendingTime=format_time(-200))
-    connection.expect_message(MsgType=5, MsgSeqNum=3)
-    connection = log_on(fix_adapter, 3, MsgSeqNum=4)
-    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=2))
+    connection.expect_message(MsgType=5)
+    connection = log_on(fix_adapter, connection.next_number - 1,
+                        MsgSeqNum=connection.last_number + 1)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=number, EndSeqNo=number))
     connection.expect_message(ClOrdID="a", PossDupFlag="Y")
 
 
@@ -190,14 +193,20 @@ def test_long_resend_is_complete_and_precedes_new_messages(fix_adapter):
     order_count = 1500
     for index in range(order_count):
         connection.send_message(make_order(index, OrderQty=1))
-    for _ in range(order_count):
-        connection.expect_message(ExecType=0)
+    numbers = [connection.expect_message(ExecType=0)["MsgSeqNum"] for _ in range(order_count)]
+    connection.acknowledge_reports()
+    last_number = connection.last_number
     connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
     connection.send_message(make_order("last"))
-    connection.expect_message(MsgType=4, MsgSeqNum=1, NewSeqNo=2)
-    for index in range(order_count):
-        connection.expect_message(MsgSeqNum=index + 2, ClOrdID=index, PossDupFlag="Y")
-    connection.expect_message(MsgSeqNum=order_count + 2, ClOrdID="last")
+    next_number = 1
+    while next_number <= last_number:
+        message = connection.expect_message(MsgSeqNum=next_number, PossDupFlag="Y")
+        next_number = int(message.get("NewSeqNo", next_number + 1))
+        if message["MsgType"] != "4":
+            index = order_count - len(numbers)
+            check_fields(message, dict(ClOrdID=index, MsgSeqNum=numbers.pop(0)))
+    assert not numbers
+    assert "PossDupFlag" not in connection.expect_message(ClOrdID="last")
 
 
 def test_many_messages_behind_a_gap_are_each_processed_once(fix_adapter):
@@ -272,14 +281,17 @@ def test_resend_makes_no_second_order_after_the_state_is_lost(fix_adapter, tmp_p
 
     connection = log_on(fix_adapter, connection.next_number)
     begin_number = connection.expect_message(MsgType=2)["BeginSeqNo"]
-    assert connection.expect_message(ExecType="D", ClOrdID="OUCH-1")["ExecID"] != execution_id
+    connection.is_answering = False  # The answer would wait behind the gap.
     connection.resend_order("a", begin_number)
-    assert "possible_duplicate" in connection.expect_message(ExecType=8, OrdRejReason=6)["Text"]
+    assert connection.skip_to_message(ExecType="D", ClOrdID="OUCH-1")["ExecID"] != execution_id
+    assert "possible_duplicate" in connection.skip_to_message(ExecType=8, OrdRejReason=6)["Text"]
 
     fix_adapter.stop_process()
     fix_adapter.start_process()
     connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
     connection.expect_message(MsgType="A")
+    for execution_type in "D8":
+        connection.expect_message(ExecType=execution_type, PossResend="Y")
     connection.send_message(dict(PossResend="Y") | make_order("a"))
     connection.expect_message(ExecType=8, OrdRejReason=6)
     connection.send_message(make_order("b"))
@@ -301,6 +313,8 @@ def test_order_that_cannot_be_stored_reaches_no_gateway(fix_adapter):
     connection = log_on(fix_adapter)
     connection.send_message(make_order("a"))
     connection.expect_message(ExecType=0)
+    connection.acknowledge_reports()
+    number = connection.next_number
     log_size = (fix_adapter.state_directory / "fix.sqlite-wal").stat().st_size
     resource.prlimit(fix_adapter.process.pid, resource.RLIMIT_FSIZE, (log_size, log_size))
     connection.send_message(make_order("b"))
@@ -309,7 +323,7 @@ def test_order_that_cannot_be_stored_reaches_no_gateway(fix_adapter):
     fix_adapter.wait_for_log_message("cannot update")
     assert open_session(fix_adapter.cluster).restated_orders == {1: 10}
     fix_adapter.start_process()
-    log_on(fix_adapter, connection.next_number).expect_message(MsgType=2, BeginSeqNo=3)
+    log_on(fix_adapter, connection.next_number).expect_message(MsgType=2, BeginSeqNo=number)
 
 
 def test_state_that_is_in_use_or_of_another_version_is_refused(fix_adapter):
@@ -325,8 +339,8 @@ def test_state_that_is_in_use_or_of_another_version_is_refused(fix_adapter):
     fix_adapter.stop_process()
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("PRAGMA user_version = 6")
-    assert "schema version is 6; expected 5" in read_startup_error()
+        database.execute("PRAGMA user_version = 7")
+    assert "schema version is 7; expected 6" in read_startup_error()
 
 
 def test_default_address_is_loopback(fix_adapter):
@@ -405,33 +419,29 @@ def test_reset_repeats_the_reports_that_were_not_delivered(fix_adapter, cause, i
 
 def test_undelivered_reports_outlast_a_logon_without_a_resend(fix_adapter):
     connection = log_on_with_output_backlog(fix_adapter)
+    connection.is_answering = False
     connection.socket.shutdown(socket.SHUT_RDWR)
     received_count = len(get_executed_quantities(read_remaining_messages(connection)))
     fix_adapter.wait_for_log_message("disconnected")
     connection = log_on(fix_adapter, connection.next_number)
-    connection.expect_message(ExecType="F")
+    connection.is_answering = False  # As a client that has a gap.
+    connection.send_message(dict(MsgType=0))
+    connection.skip_to_message(ExecType="F")
     connection.socket.close()
     wait_until(lambda: fix_adapter.fetch_metric("tcp_connections") == 0)
     expect_other_trades_after_reset(fix_adapter, received_count)
 
 
-@pytest.mark.parametrize("text", [None, pytest.param("end of day", marks=pytest.mark.xfail(
-    reason="heartbeats-4: a Logout with a Text may refuse the Logon", raises=pytest.fail.Exception,
-    strict=True))])
+@pytest.mark.parametrize("text", [None, "end of day"])
 def test_reset_repeats_no_report_after_a_logout_without_a_resend_request(fix_adapter, text):
     connection = log_on_with_output_backlog(fix_adapter)
     connection.socket.close()
     fix_adapter.wait_for_log_message("disconnected")
     connection = log_on(fix_adapter, connection.next_number)  # As a client that has no gap.
-    logon_time = time.monotonic()
     connection.skip_to_message(ExecType="F", CumQty=BACKLOG_TRADE_COUNT)
-    sleep_until(logon_time + 1.5)  # Above kResendRequestDelay.
     connection.send_message(dict(MsgType=5, Text=text))
     assert read_remaining_messages(connection)[-1]["MsgType"] == "5"
-    connection = log_on_with_reset(fix_adapter)
-    connection.send_message(make_status_request("unused"))
-    if (report := connection.receive_message())["ExecType"] != "I":
-        pytest.fail(f"the report with ExecID {report['ExecID']} was repeated")
+    log_on_with_reset(fix_adapter).wait_until_recovered()
 
 
 def test_reset_repeats_no_report_that_a_resend_has_delivered(fix_adapter):
@@ -448,26 +458,59 @@ def test_reset_repeats_no_report_that_a_resend_has_delivered(fix_adapter):
     log_on_with_reset(fix_adapter).wait_until_recovered()
 
 
-def test_reset_repeats_the_answers_that_followed_the_close(fix_adapter):
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_next_logon_gets_the_answers_that_followed_the_close(fix_adapter, is_reset):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
+    connection.acknowledge_reports()
     connection.send_before_framing_error(make_order("a"), make_cancel("b", "a"))
     fix_adapter.wait_for_log_message("ClOrdID b was refused")
-    connection = log_on_with_reset(fix_adapter)
-    assert "connection_closed" in connection.expect_message(ClOrdID="a", PossResend="Y")["Text"]
-    connection.expect_message(ClOrdID="b", MsgType=9, PossResend="Y")
+    connection = (log_on_with_reset(fix_adapter) if is_reset
+                  else log_on(fix_adapter, connection.next_number))
+    assert "connection_closed" in connection.expect_message(ClOrdID="a")["Text"]
+    assert "PossResend" not in connection.expect_message(ClOrdID="b", MsgType=9)
 
 
-@pytest.mark.xfail(reason="resends-2: TCP acknowledges a report before the client has read it",
-                   raises=pytest.fail.Exception, strict=True)
-def test_reset_repeats_a_report_that_the_client_received_but_did_not_read(fix_adapter):
+@pytest.mark.parametrize("cause", ["logout", "crash", "reset"])
+def test_reset_repeats_a_report_that_the_client_received_but_did_not_read(fix_adapter, cause):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
+    connection.acknowledge_reports()
     open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
     assert b"150=F" in connection.socket.recv(1 << 16, socket.MSG_PEEK)
-    connection.send_message(dict(MsgType=5))  # Its segment acknowledges the Trade.
-    fix_adapter.wait_for_log_message("is logged out")
-    connection = log_on_with_reset(fix_adapter)
-    connection.send_message(make_status_request("a"))
-    if (report := connection.expect_message(ClOrdID="a"))["ExecType"] != "F":
-        pytest.fail(f"no Trade precedes {report}")
+    if cause == "logout":
+        connection.send_message(dict(MsgType=5))  # Its segment acknowledges the Trade.
+        fix_adapter.wait_for_log_message("is logged out")
+    elif cause == "crash":
+        fix_adapter.stop_process()
+        fix_adapter.start_process()
+    if cause == "reset":
+        connection.next_number, connection.is_answering = 1, False
+        connection.send_logon(ResetSeqNumFlag="Y").skip_to_message(MsgType="A")
+    else:
+        connection = log_on_with_reset(fix_adapter)
+    connection.expect_message(ExecType="F", ClOrdID="a", PossResend="Y")
+
+
+@pytest.mark.parametrize("fields", [dict(SendingTime="20000101-00:00:00"),
+                                    dict(SenderCompID="OTHER")])
+def test_no_order_enters_after_the_adapters_logout(fix_adapter, fields):
+    open_session(fix_adapter.cluster, 2).enter_order(10, side="S")
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.socket.sendall(
+        b"".join(map(connection.encode_message, [dict(MsgType=0) | fields, make_order("a")])))
+    assert [message["MsgType"] for message in read_remaining_messages(connection)] == ["3", "5"]
+    assert open_session(fix_adapter.cluster, 2).restated_orders == {1: 10}
+
+
+def test_logon_directly_after_a_close_waits_for_the_old_sockets_backlog(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.acknowledge_reports()
+    with pause_adapter(fix_adapter):
+        connection.socket.sendall(  # Several reads.
+            b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(700)))
+        connection.socket.close()
+        connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")

@@ -238,6 +238,7 @@ def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter,
             send_order("after_roll")  # The kernel gives both orders this one's timestamp.
             if time.monotonic() - second_send_time >= max_send_seconds:
                 pytest.skip("the host was so slow that SendingTime hides the orders' interval")
+    connection.is_answering = False  # An answer would lack the clock offset.
     assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
     if has_later_order:
         # The adapter may forward it before it has read the start of day.
@@ -585,7 +586,9 @@ def test_username_of_another_account_gets_no_trade_for_its_old_order(
     assert open_session(cluster, 2).execute_order(10).order_id == 1  # With the terms of "a".
     wait_for_value(lambda: len(RiskDesk(cluster).export_trades()), 2)
     cluster.run_command("backup", tmp_path / "backup")
-    log_on_with_password(create_login(1)).enter_order("a")
+    connection = log_on_with_password(create_login(1))
+    connection.enter_order("a")
+    connection.acknowledge_reports()
     restore_backup(fix_adapter, cluster, tmp_path / "backup")
     if not has_stored_account_id:
         fix_adapter.stop_process()

@@ -1,10 +1,12 @@
-#include "fix/engine/dictionary.h"
+#include <quickfix/Message.h>
 
 #include <algorithm>
 #include <climits>
 #include <cstdint>
 #include <numeric>
 #include <sstream>
+
+#include "fix/engine/message.h"
 
 namespace kestrel {
 namespace fix {
@@ -24,12 +26,24 @@ constexpr std::pair<Tag, Tag> kRoutingTags[] = {
     {Tag::kOnBehalfOfSubId, Tag::kDeliverToSubId},
     {Tag::kOnBehalfOfLocationId, Tag::kDeliverToLocationId}};
 
+/// The session fields that the adapter cannot honor. Each data field has a length field too.
+constexpr int kUnsupportedTags[] = {FIX::FIELD::SecureData, FIX::FIELD::XmlData,
+                                    FIX::FIELD::Signature, FIX::FIELD::NoMsgTypes};
+
 constexpr std::int64_t kOverflow = std::int64_t{INT_MAX} + 1;
 
 struct InvalidField {
   std::size_t offset = 0;
   SessionError error;
 };
+
+const FIX::DataDictionary& get_dictionary() {
+  static const auto dictionary = [] {
+    std::istringstream stream{kDictionaryText};
+    return FIX::DataDictionary{stream};
+  }();
+  return dictionary;
+}
 
 /// Returns -1 unless the range holds only digits, and kOverflow for any number above INT_MAX.
 std::int64_t parse_number(const std::string& text, std::size_t begin, std::size_t end) {
@@ -50,7 +64,7 @@ bool is_overflow(const std::string& text, std::size_t begin, std::size_t end) {
 
 bool is_integer_field(int tag) {
   FIX::TYPE::Type type = FIX::TYPE::Unknown;
-  get_dictionary()->getFieldType(tag, type);
+  get_dictionary().getFieldType(tag, type);
   return tag == FIX::FIELD::CheckSum || type == FIX::TYPE::Int || type == FIX::TYPE::SeqNum ||
          type == FIX::TYPE::Length || type == FIX::TYPE::NumInGroup;
 }
@@ -58,7 +72,7 @@ bool is_integer_field(int tag) {
 /// Returns the first field that QuickFIX must not parse, or else the end of the last complete
 /// field. It would read as many bytes as a data field's length says, even beyond `text`.
 InvalidField find_invalid_field(const std::string& text) {
-  constexpr int kFormatError = FIX::SessionRejectReason_INCORRECT_DATA_FORMAT_FOR_VALUE;
+  constexpr auto kFormatError = SessionRejectCode::kIncorrectDataFormat;
   int previous_tag = 0;
   std::int64_t previous_value = -1;
   for (std::size_t offset = 0;;) {
@@ -68,57 +82,25 @@ InvalidField find_invalid_field(const std::string& text) {
       return {offset};
     }
     if (is_overflow(text, offset, equal_sign)) {
-      return {offset,
-              {FIX::SessionRejectReason_INVALID_TAG_NUMBER_TEXT,
-               FIX::SessionRejectReason_INVALID_TAG_NUMBER}};
+      return {offset, {"Invalid tag number", SessionRejectCode::kInvalidTagNumber}};
     }
     const auto tag = static_cast<int>(parse_number(text, offset, equal_sign));
-    if (get_dictionary()->isDataField(tag)) {
+    if (get_dictionary().isDataField(tag)) {
       const int length_tag = tag == FIX::FIELD::Signature ? FIX::FIELD::SignatureLength : tag - 1;
       end = equal_sign + 1 + previous_value;
       if (previous_tag != length_tag || previous_value < 0 || end >= text.size() - 1 ||
           text[end] != kDelimiter) {
         return {offset,
-                {"A data field must directly follow its correct length", kFormatError, tag}};
+                {"A data field must directly follow its correct length", kFormatError,
+                 static_cast<Tag>(tag)}};
       }
     } else if (is_overflow(text, equal_sign + 1, end) && is_integer_field(tag)) {
-      return {offset, {"An integer must fit in 32 bits", kFormatError, tag}};
+      return {offset, {"An integer must fit in 32 bits", kFormatError, static_cast<Tag>(tag)}};
     }
     previous_tag = tag;
     previous_value = parse_number(text, equal_sign + 1, end);
     offset = end + 1;
   }
-}
-
-/// QuickFIX's dictionary requires no header field.
-SessionError find_header_error(const FIX::Header& header) {
-  for (const int tag :
-       {FIX::FIELD::SenderCompID, FIX::FIELD::TargetCompID, FIX::FIELD::SendingTime}) {
-    if (!header.isSetField(tag)) {
-      return {FIX::SessionRejectReason_REQUIRED_TAG_MISSING_TEXT,
-              FIX::SessionRejectReason_REQUIRED_TAG_MISSING, tag};
-    }
-  }
-  return {};
-}
-
-/// Returns an empty string if `text` has no MsgType.
-std::string find_message_type(const std::string& text) {
-  try {
-    return FIX::identifyType(text);
-  } catch (const FIX::MessageParseError&) {
-    return "";
-  }
-}
-
-}  // namespace
-
-const std::shared_ptr<FIX::DataDictionary>& get_dictionary() {
-  static const auto dictionary = [] {
-    std::istringstream stream{kDictionaryText};
-    return std::make_shared<FIX::DataDictionary>(stream);
-  }();
-  return dictionary;
 }
 
 bool has_valid_checksum(const std::string& text) {
@@ -129,20 +111,49 @@ bool has_valid_checksum(const std::string& text) {
                              [](int sum, unsigned char byte) { return (sum + byte) % 256; });
 }
 
-DecodedMessage decode_message(const std::string& text, bool is_truncated) {
-  InvalidField field = find_invalid_field(text);
-  if (is_truncated) {
-    field.error = {"The message exceeds " + std::to_string(kMaxMessageSize) + " bytes",
-                   FIX::SessionRejectReason_OTHER};
-  } else if (field.error.text.empty()) {
-    DecodedMessage decoded{FIX::Message{text, *get_dictionary()}};
-    decoded.error = find_header_error(decoded.message.getHeader());
-    return decoded;
-  } else if (!has_valid_checksum(text)) {
-    throw FIX::InvalidMessage{"CheckSum is wrong"};
+SessionError find_dictionary_error(const FIX::Message& message) {
+  using Code = SessionRejectCode;
+  // QuickFIX's dictionary requires no header field.
+  for (const Tag tag : {Tag::kSenderCompId, Tag::kTargetCompId, Tag::kSendingTime}) {
+    if (!message.getHeader().isSetField(static_cast<int>(tag))) {
+      return {"Required tag missing", Code::kRequiredTagMissing, tag};
+    }
   }
-  // The message is intact, so its resend would be the same. Ignoring it would block the session.
-  return {FIX::Message{text.substr(0, field.offset), *get_dictionary(), false}, field.error};
+  const auto convert_error = [](const auto& error, Code code) {
+    return SessionError{error.type, code, static_cast<Tag>(error.field)};
+  };
+  try {
+    get_dictionary().validate(message);
+  } catch (const FIX::InvalidTagNumber& error) {
+    return convert_error(error, Code::kInvalidTagNumber);
+  } catch (const FIX::RequiredTagMissing& error) {
+    return convert_error(error, Code::kRequiredTagMissing);
+  } catch (const FIX::TagNotDefinedForMessage& error) {
+    return convert_error(error, Code::kTagNotDefinedForMessage);
+  } catch (const FIX::NoTagValue& error) {
+    return convert_error(error, Code::kTagWithoutValue);
+  } catch (const FIX::IncorrectTagValue& error) {
+    return convert_error(error, Code::kIncorrectValue);
+  } catch (const FIX::IncorrectDataFormat& error) {
+    return convert_error(error, Code::kIncorrectDataFormat);
+  } catch (const FIX::RepeatedTag& error) {
+    return convert_error(error, Code::kRepeatedTag);
+  } catch (const FIX::TagOutOfOrder& error) {
+    return convert_error(error, Code::kTagOutOfOrder);
+  } catch (const FIX::RepeatingGroupCountMismatch& error) {
+    return convert_error(error, Code::kIncorrectGroupCount);
+  } catch (const FIX::InvalidMessageType& error) {
+    return {error.type, Code::kInvalidMsgType};
+  } catch (const FIX::Exception& error) {
+    return {error.what()};
+  }
+  for (const int tag : kUnsupportedTags) {
+    if (message.getHeader().isSetField(tag) || message.isSetField(tag) ||
+        message.getTrailer().isSetField(tag)) {
+      return {"The field is not supported", Code::kOther, static_cast<Tag>(tag)};
+    }
+  }
+  return {};
 }
 
 Message convert_message(const FIX::Message& source) {
@@ -157,12 +168,63 @@ Message convert_message(const FIX::Message& source) {
   return message;
 }
 
-Message parse_message(const std::string& text) {
-  try {
-    return convert_message(decode_message(text).message);
-  } catch (const FIX::InvalidMessage&) {
-    return {};
+DecodedMessage decode_text(const std::string& text, bool is_truncated, bool must_validate) {
+  InvalidField field = find_invalid_field(text);
+  if (is_truncated) {
+    field.error = {"The message exceeds " + std::to_string(kMaxMessageSize) + " bytes"};
+  } else if (!field.error.text.empty() && !has_valid_checksum(text)) {
+    return {{}, {"CheckSum is wrong"}};
   }
+  try {
+    if (field.error.text.empty()) {
+      const FIX::Message message{text, get_dictionary()};
+      return {convert_message(message),
+              must_validate ? find_dictionary_error(message) : SessionError{}};
+    }
+    // The message is intact, so its resend would be the same. Ignoring it would block the session.
+    return {convert_message(FIX::Message{text.substr(0, field.offset), get_dictionary(), false}),
+            field.error};
+  } catch (const FIX::InvalidMessage& error) {
+    return {{}, {error.what()}};
+  }
+}
+
+/// Returns an empty string if `text` has no MsgType.
+std::string find_message_type(const std::string& text) {
+  try {
+    return FIX::identifyType(text);
+  } catch (const FIX::MessageParseError&) {
+    return "";
+  }
+}
+
+}  // namespace
+
+int get_number(const Message& message, Tag tag) {
+  const std::string text = get_field(message, tag);
+  const std::int64_t number = parse_number(text, 0, text.size());
+  return number == kOverflow ? -1 : static_cast<int>(number);
+}
+
+DecodedMessage decode_message(const InboundMessage& input) {
+  return decode_text(input.text, input.is_truncated, /*must_validate=*/true);
+}
+
+Message parse_message(const std::string& text) {
+  return decode_text(text, /*is_truncated=*/false, /*must_validate=*/false).fields;
+}
+
+std::string encode_message(const Message& fields) {
+  FIX::Message message;
+  message.getHeader().setField(FIX::BeginString{kBeginString});
+  for (const auto& field : fields) {
+    FIX::FieldMap& body = message;
+    FIX::FieldMap& section = is_body_field(field.first) ? body : message.getHeader();
+    if (!field.second.empty()) {
+      section.setField(static_cast<int>(field.first), field.second);
+    }
+  }
+  return message.toString();
 }
 
 bool is_session_message(const std::string& text) {
@@ -184,10 +246,6 @@ bool is_day_bound_request(const std::string& text) {
   return type == message_type::kNewOrderSingle ||
          type == message_type::kOrderCancelReplaceRequest ||
          type == message_type::kOrderMassCancelRequest;
-}
-
-bool is_logout_message(const std::string& text) {
-  return find_message_type(text) == FIX::MsgType_Logout;
 }
 
 SendingTime find_sending_time(const std::string& text) {
@@ -213,7 +271,7 @@ SendingTime find_sending_time(const std::string& text) {
 
 bool is_body_field(Tag tag) {
   const int number = static_cast<int>(tag);
-  return !FIX::Message::isHeaderField(number, get_dictionary().get()) &&
+  return !FIX::Message::isHeaderField(number, &get_dictionary()) &&
          !FIX::Message::isTrailerField(number);
 }
 
@@ -233,7 +291,7 @@ Message reverse_route(const Message& request) {
 
 std::string describe_tag(Tag tag) {
   std::string name = "field";
-  get_dictionary()->getFieldName(static_cast<int>(tag), name);
+  get_dictionary().getFieldName(static_cast<int>(tag), name);
   return name + " (" + std::to_string(static_cast<int>(tag)) + ")";
 }
 

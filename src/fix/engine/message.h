@@ -4,8 +4,7 @@
 #include <map>
 #include <string>
 
-// Except for dictionary.h, the headers of this directory are valid C++14 and C++20, and include
-// nothing from QuickFIX.
+// This header is valid C++14 and C++20, and includes nothing from QuickFIX.
 
 namespace kestrel {
 namespace fix {
@@ -13,12 +12,14 @@ namespace fix {
 enum class Tag : int {
   kAccount = 1,
   kAvgPx = 6,
+  kBeginSeqNo = 7,
   kBeginString = 8,
   kBodyLength = 9,
   kCheckSum = 10,
   kClOrdId = 11,
   kCumQty = 14,
   kCurrency = 15,
+  kEndSeqNo = 16,
   kExecId = 17,
   kSecurityIdSource = 22,
   kLastPx = 31,
@@ -26,6 +27,7 @@ enum class Tag : int {
   kLinesOfText = 33,
   kMsgSeqNum = 34,
   kMsgType = 35,
+  kNewSeqNo = 36,
   kOrderId = 37,
   kOrderQty = 38,
   kOrdStatus = 39,
@@ -46,6 +48,7 @@ enum class Tag : int {
   kTimeInForce = 59,
   kTransactTime = 60,
   kTradeDate = 75,
+  kRawData = 96,
   kPossResend = 97,
   kEncryptMethod = 98,
   kStopPx = 99,
@@ -57,6 +60,7 @@ enum class Tag : int {
   kOnBehalfOfSubId = 116,
   kSettlCurrency = 120,
   kOrigSendingTime = 122,
+  kGapFillFlag = 123,
   kExpireTime = 126,
   kDeliverToCompId = 128,
   kDeliverToSubId = 129,
@@ -69,10 +73,13 @@ enum class Tag : int {
   kExecType = 150,
   kLeavesQty = 151,
   kCashOrderQty = 152,
+  kRefTagId = 371,
   kRefMsgType = 372,
+  kSessionRejectReason = 373,
   kExecRestatementReason = 378,
   kBusinessRejectRefId = 379,
   kBusinessRejectReason = 380,
+  kMaxMessageSize = 383,
   kExpireDate = 432,
   kCxlRejResponseTo = 434,
   kCfiCode = 461,
@@ -87,6 +94,7 @@ enum class Tag : int {
   kUsername = 553,
   kPassword = 554,
   kClOrdLinkId = 583,
+  kNextExpectedMsgSeqNum = 789,
   kOrdStatusReqId = 790,
   kLastLiquidityInd = 851,
 };
@@ -102,6 +110,16 @@ inline std::string get_field(const Message& message, Tag tag,
   return entry == message.end() ? default_value : entry->second;
 }
 
+/// Returns -1 if the field is absent, negative or not an `int`.
+int get_number(const Message& message, Tag tag);
+
+/// The results are ordered as the times are.
+inline std::string truncate_to_seconds(const std::string& timestamp) {
+  return timestamp.substr(0, timestamp.find('.'));
+}
+
+constexpr const char* kBeginString = "FIX.4.4";
+constexpr const char* kAdapterCompId = "KESTREL";
 constexpr std::size_t kMaxMessageSize = 4 << 10;
 
 /// A client's message that has yet to use its sequence number.
@@ -129,10 +147,45 @@ struct SendingTime {
 /// The result is not valid if the field is missing, malformed, or outside the years 2000 to 2099.
 SendingTime find_sending_time(const std::string& text);
 
+/// Values of SessionRejectReason (373).
+enum class SessionRejectCode : int {
+  kInvalidTagNumber = 0,
+  kRequiredTagMissing = 1,
+  kTagNotDefinedForMessage = 2,
+  kTagWithoutValue = 4,
+  kIncorrectValue = 5,
+  kIncorrectDataFormat = 6,
+  kCompIdProblem = 9,
+  kSendingTimeProblem = 10,
+  kInvalidMsgType = 11,
+  kRepeatedTag = 13,
+  kTagOutOfOrder = 14,
+  kIncorrectGroupCount = 16,
+  kOther = 99,
+};
+
+/// The content of a Reject.
+struct SessionError {
+  std::string text;  // Empty if there is no error.
+  SessionRejectCode code = SessionRejectCode::kOther;
+  Tag tag{};  // Tag{} if no field can be named.
+};
+
+struct DecodedMessage {
+  Message fields;  // Empty if the message is garbled. They may end before the cause of `error`.
+  SessionError error;
+};
+
 // The functions below use the FIX 4.4 dictionary.
 
-/// Returns an empty message if `text` is malformed or has a wrong checksum.
+/// Parses and validates `input`.
+DecodedMessage decode_message(const InboundMessage& input);
+
+/// Does not validate. Returns an empty message if `text` is malformed or has a wrong checksum.
 Message parse_message(const std::string& text);
+
+/// Adds BeginString, BodyLength and CheckSum, and omits the fields that have no value.
+std::string encode_message(const Message& fields);
 
 /// Returns whether `text` belongs to the session layer, as Logon and Heartbeat do.
 bool is_session_message(const std::string& text);
@@ -145,8 +198,6 @@ bool may_reduce_orders(const std::string& text);
 /// Returns whether `text` is an order, a replace or a mass cancel, which a day roll makes stale.
 bool is_day_bound_request(const std::string& text);
 
-bool is_logout_message(const std::string& text);
-
 /// Returns whether `tag` belongs to neither the standard header nor the trailer.
 bool is_body_field(Tag tag);
 
@@ -157,7 +208,12 @@ Message reverse_route(const Message& request);
 std::string describe_tag(Tag tag);
 
 namespace message_type {
+constexpr const char* kHeartbeat = "0";
 constexpr const char* kTestRequest = "1";
+constexpr const char* kResendRequest = "2";
+constexpr const char* kReject = "3";
+constexpr const char* kSequenceReset = "4";
+constexpr const char* kLogout = "5";
 constexpr const char* kExecutionReport = "8";
 constexpr const char* kOrderCancelReject = "9";
 constexpr const char* kLogon = "A";

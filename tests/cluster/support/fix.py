@@ -183,10 +183,15 @@ class Initiator:
 
 
 class RawConnection:
+    """Answers each TestRequest when it reads it, unless `is_answering` is false."""
+
     def __init__(self, adapter, next_number=1, login=1):
         self.socket = socket.create_connection((adapter.host, FIX_PORT), TIMEOUT_SECONDS)
         self.username, self.password = get_credentials(adapter.cluster, login)
         self.next_number = next_number
+        self.is_answering = True
+        self.last_number = 0  # The MsgSeqNum of the last message read.
+        self._has_unacknowledged_reports = False
         self._input = ""
 
     def encode_message(self, fields, suffix=""):
@@ -211,12 +216,34 @@ class RawConnection:
 
     def receive_message(self):
         """Return None if the adapter has closed the connection."""
+        while (message := self._read_message()) and message["MsgType"] == "1" and self.is_answering:
+            if message["TestReqID"].startswith("clock-"):
+                break
+            self.answer_test_request(message)
+        return message
+
+    def answer_test_request(self, message):
+        self._has_unacknowledged_reports = False
+        with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+            self.send_message(dict(MsgType=0, TestReqID=message["TestReqID"]))
+
+    def acknowledge_reports(self):
+        """Return once the adapter has stored that this client has the reports read so far."""
+        if self._has_unacknowledged_reports:
+            self.answer_test_request(check_fields(self._read_message(), dict(MsgType=1)))
+        self.send_message(dict(MsgType=1, TestReqID="stored"))
+        self.expect_message(MsgType=0, TestReqID="stored")
+
+    def _read_message(self):
         while not (match := re.search("\x0110=...\x01", self._input)):
             if not (data := self.socket.recv(1 << 16)):
                 return None
             self._input += data.decode()
         text, self._input = self._input[:match.end()], self._input[match.end():]
-        return parse_message(text)
+        message = parse_message(text)
+        self.last_number = int(message["MsgSeqNum"])
+        self._has_unacknowledged_reports |= message["MsgType"] not in SESSION_TYPES | {"3"}
+        return message
 
     def expect_message(self, **expected_fields):
         return check_fields(self.receive_message(), expected_fields)

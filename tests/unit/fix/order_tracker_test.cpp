@@ -340,7 +340,6 @@ TEST_F(OrderTrackerTest, ClientOrderIdIsInScopeForOneTradingDayAndStoredForTwo) 
   execute_order(1, 10, false);
   collect_output();
   now_ += 48h;
-  store_.reset_session();
   store_.delete_expired_rows();
   EXPECT_TRUE(store_.find_request("a").value().is_in_scope);
   store_.set_trading_day(2, OrderId{1});

@@ -5,11 +5,9 @@
 
 #include "fix/engine/message.h"
 
-namespace kestrel {
-namespace fix {
+namespace kestrel::fix {
 
-/// The messages that arrived ahead of a sequence gap. QuickFIX's own queue is unbounded, outlives a
-/// reset, and is processed recursively in one call, so no message may enter that one.
+/// The messages that arrived ahead of a sequence gap.
 class GapQueue {
  public:
   /// Returns whether to send a ResendRequest from `expected_number`. That request has no upper
@@ -48,5 +46,4 @@ class GapQueue {
   int last_requested_number_ = 0;
 };
 
-}  // namespace fix
-}  // namespace kestrel
+}  // namespace kestrel::fix
