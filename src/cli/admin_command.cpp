@@ -7,6 +7,7 @@
 
 #include "admin/actions/request_id.h"
 #include "cli/trade_download.h"
+#include "config/csv_reader.h"
 #include "config/whole_file.h"
 #include "inspection/text_output.h"
 
@@ -105,9 +106,14 @@ Result<> print_response(const HttpResponse& response, bool is_json) {
   return response.status == 200 ? flush_output() : make_error("{}", get_error_message(response));
 }
 
-void warn_if_truncated(const HttpResponse& response) {
-  if (Json::parse(response.body, nullptr, false).contains("truncated")) {
+void print_warnings(const HttpResponse& response, const Json& values) {
+  const Json body = Json::parse(response.body, nullptr, false);
+  if (body.contains("truncated")) {
     fmt::print(stderr, "warning: older rows are omitted; raise --limit to list them\n");
+  }
+  if (body.contains("ignored_columns")) {
+    warn_of_ignored_columns(values.value("file", ""),
+                            body["ignored_columns"].get<std::vector<std::string>>());
   }
 }
 
@@ -127,7 +133,9 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   const auto response = client->call_endpoint(endpoint, values, *upload);
   if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
     KESTREL_RETURN_IF_ERROR(response);
-    return print_response(*response, options.is_json).map([&] { warn_if_truncated(*response); });
+    return print_response(*response, options.is_json).map([&] {
+      print_warnings(*response, values);
+    });
   }
   // Exit code 1 would say that nothing has changed.
   const Result<> result = response.and_then(
@@ -140,6 +148,7 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
                             format_json(values["request_id"])));
     throw CLI::RuntimeError{kUnknownOutcomeExitCode};
   }
+  print_warnings(*response, values);
   return {};
 }
 

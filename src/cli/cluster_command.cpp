@@ -13,6 +13,7 @@
 #include "cluster/stored_replica.h"
 #include "config/credentials.h"
 #include "config/genesis_file.h"
+#include "config/password_key_record.h"
 #include "recovery/generation_record.h"
 
 namespace kestrel {
@@ -95,6 +96,7 @@ CLI::App& add_layout_command(CLI::App& parent, const std::string& name,
 Result<> run_up(const LocalCluster& cluster, std::span<const std::string> names, Duration timeout) {
   const auto node_ids = select_nodes(cluster, names);
   KESTREL_RETURN_IF_ERROR(node_ids);
+  KESTREL_RETURN_IF_ERROR(check_password_key(cluster.get_deployment()));
   record_applied_config(cluster);
   KESTREL_RETURN_IF_ERROR(cluster.start_nodes(*node_ids));
   if (timeout > 0s) {

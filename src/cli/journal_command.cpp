@@ -50,7 +50,12 @@ void add_dump_command(CLI::App& parent, const char* name, const char* help,
     return std::puts(line.c_str()) < 0 ? make_errno_error("cannot write the output") : Result<>{};
   };
   auto& command = add_reader_command(parent, name, help, options, [=](DiskReader& disk) {
-    return visit_rows(disk, options->selection, print_row);
+    return visit_rows(disk, options->selection, print_row).map([](TrimPoint trim_point) {
+      if (trim_point) {
+        fmt::print(stderr, "warning: the output is partial; the rows before {} have been trimmed\n",
+                   *trim_point);
+      }
+    });
   });
   command.add_option("--first", options->selection.first, "First log index or sequence");
   command.add_option("--last", options->selection.last, "Last log index or sequence");

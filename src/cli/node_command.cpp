@@ -9,6 +9,7 @@
 #include "admin/admin_process.h"
 #include "cluster/storage_routes.h"
 #include "config/genesis_file.h"
+#include "config/password_key_record.h"
 #include "engine/engine_node.h"
 #include "gateway/gateway.h"
 #include "io/node_runtime.h"
@@ -74,11 +75,16 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   return runtime.run(*node);
 }
 
-/// A genesis file of version 3 takes its id from the config's engine count, so no engine could be
-/// added. A healthy node has shown that the stored state has that id, which can then be recorded.
-void upgrade_genesis_when_healthy(const NodeRuntime& runtime, const std::stop_token& stop_token) {
+/// A healthy node has shown that the cluster runs with its config and secrets, which can then be
+/// recorded. A genesis file of version 3 takes its id from the config's engine count, so until then
+/// no engine can be added.
+void record_config_when_healthy(const NodeRuntime& runtime, const std::stop_token& stop_token) {
   if (!wait_until_healthy(runtime, stop_token)) {
     return;
+  }
+  if (const auto result = record_password_key(runtime.get_deployment()); !result) {
+    spdlog::warn("cannot record password_key, so a change of it would not be detected: {}",
+                 result.error().message);
   }
   if (const auto result = upgrade_genesis(runtime.get_deployment()); !result) {
     spdlog::warn("cannot upgrade the genesis file, so no engine can be added: {}",
@@ -88,12 +94,14 @@ void upgrade_genesis_when_healthy(const NodeRuntime& runtime, const std::stop_to
 
 Result<> run_configured_node(NodeRuntime& runtime,
                              const std::function<Result<>(NodeRuntime&)>& run_node) {
+  const Deployment& deployment = runtime.get_deployment();
+  KESTREL_RETURN_IF_ERROR(check_password_key(deployment));
   add_data_directory_route(runtime);
-  std::jthread upgrade_thread;
+  std::jthread record_thread;
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
-    if (!is_genesis_upgraded(runtime.get_deployment().genesis_path)) {
-      upgrade_thread = std::jthread{
-          [&](const std::stop_token& token) { upgrade_genesis_when_healthy(runtime, token); }};
+    if (!is_genesis_upgraded(deployment.genesis_path) || !is_password_key_recorded(deployment)) {
+      record_thread = std::jthread{
+          [&](const std::stop_token& token) { record_config_when_healthy(runtime, token); }};
     }
     return Result<>{};
   }));

@@ -4,6 +4,7 @@
 #include "cluster/layout_changes.h"
 #include "cluster/node_actions.h"
 #include "config/deployment_file.h"
+#include "config/password_key_record.h"
 #include "config/validation.h"
 
 namespace kestrel {
@@ -81,6 +82,7 @@ Result<> run_drain(const LocalCluster& cluster, const Options& options) {
 Result<> run_restart(const LocalCluster& cluster, const Options& options) {
   auto node_ids = select_nodes(cluster, options.node_names);
   KESTREL_RETURN_IF_ERROR(node_ids);
+  KESTREL_RETURN_IF_ERROR(check_password_key(cluster.get_deployment()));
   const Duration timeout = options.timeout_seconds * 1s;
   if (!options.is_check_only) {
     record_applied_config(cluster);

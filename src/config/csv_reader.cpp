@@ -182,6 +182,10 @@ class CsvReader {
     return result_;
   }
 
+  [[nodiscard]] std::span<const std::string> get_ignored_headers() const {
+    return ignored_headers_;
+  }
+
  private:
   void on_row(Cells cells) {
     row_.row_number_ = tokenizer_.get_row_number();
@@ -197,7 +201,9 @@ class CsvReader {
     for (const CsvColumn& column : row_.columns_) {
       cell_indexes_.push_back(find_column(names, column));
       if (cell_indexes_.back() == kAbsent) {
-        absent_names_.push_back(column.name);
+        if (column.may_be_misnamed) {
+          absent_names_.push_back(column.name);
+        }
       } else if (const std::string& name = names[cell_indexes_.back()]; has_foreign_unit(name)) {
         return make_row_error(fmt::format(
             "column \"{}\" has a unit; convert its cells to plain values, and rename it to {}",
@@ -246,6 +252,9 @@ class CsvReader {
     const auto get_name = [](const CsvColumn& column) { return normalize_name(column.name); };
     if (std::ranges::count(row_.columns_, name, get_name) != 0) {
       return make_row_error(fmt::format("column \"{}\" appears twice", header));
+    }
+    if (!header.empty()) {
+      ignored_headers_.push_back(header);
     }
     if (absent_names_.empty()) {
       return {};
@@ -360,6 +369,7 @@ class CsvReader {
   std::vector<std::size_t> cell_indexes_;               // By column; kAbsent if the file lacks it.
   std::vector<std::string_view> absent_names_;          // Of optional columns.
   std::map<std::size_t, std::string> unknown_columns_;  // Headers by cell index.
+  std::vector<std::string> ignored_headers_;
   std::map<std::uint64_t, std::vector<std::string>> title_rows_;  // By row number.
   std::size_t header_width_ = 0;  // Without the empty cells at its end.
   std::size_t header_cell_count_ = 0;
@@ -422,9 +432,22 @@ Result<std::size_t> CsvRow::parse_choice(std::size_t column,
   return index;
 }
 
+Result<bool> CsvRow::parse_flag(std::size_t column) const {
+  constexpr std::array<std::string_view, 6> kChoices{"false", "true", "no", "yes", "0", "1"};
+  if (is_empty(column)) {
+    return false;
+  }
+  return parse_choice(column, kChoices).map([](std::size_t index) { return index % 2 == 1; });
+}
+
 tl::unexpected<Error> CsvRow::make_cell_error(std::size_t column, std::string_view message) const {
   return make_error("{}: row {}, column {}: {}", file_name_, row_number_, columns_[column].name,
                     message);
+}
+
+void warn_of_ignored_columns(std::string_view file_name, std::span<const std::string> headers) {
+  fmt::print(stderr, "warning: {}: ignored the unknown columns {:?}\n", file_name,
+             fmt::join(headers, ", "));
 }
 
 Result<> read_csv(const CsvSource& source, std::span<const CsvColumn> columns,
@@ -457,7 +480,11 @@ Result<> read_csv(const CsvSource& source, std::span<const CsvColumn> columns,
     KESTREL_RETURN_IF_ERROR(reader.parse_chunk(chunk));
     KESTREL_RETURN_IF_ERROR(read_chunk());
   }
-  return reader.parse_chunk({});
+  KESTREL_RETURN_IF_ERROR(reader.parse_chunk({}));
+  if (!reader.get_ignored_headers().empty()) {
+    source.on_ignored_columns(path.native(), reader.get_ignored_headers());
+  }
+  return {};
 }
 
 }  // namespace kestrel

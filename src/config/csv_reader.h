@@ -23,6 +23,8 @@ struct CsvColumn {
   std::string_view name;  // Headers match regardless of case, spaces and punctuation.
   bool is_required = true;
   SplitCheck split_check = SplitCheck::kNone;
+  /// While the file lacks this optional column, an unknown one that may be it is refused.
+  bool may_be_misnamed = true;
 };
 
 /// One data row. `column` is an index into the columns given to read_csv, whatever their order in
@@ -42,6 +44,8 @@ class CsvRow {
   /// Returns the index of the cell in `choices`, compared as headers are.
   [[nodiscard]] Result<std::size_t> parse_choice(std::size_t column,
                                                  std::span<const std::string_view> choices) const;
+  /// Accepts true, yes and 1, and their opposites. An empty cell is false.
+  [[nodiscard]] Result<bool> parse_flag(std::size_t column) const;
 
   [[nodiscard]] tl::unexpected<Error> make_cell_error(std::size_t column,
                                                       std::string_view message) const;
@@ -64,6 +68,9 @@ class CsvRow {
   mutable bool has_decimal_comma_ = false;
 };
 
+/// Prints a warning to standard error.
+void warn_of_ignored_columns(std::string_view file_name, std::span<const std::string> headers);
+
 /// A file, or an upload that is already in memory.
 struct CsvSource {
   CsvSource(std::filesystem::path file_path, std::optional<std::string_view> file_contents = {})
@@ -71,6 +78,9 @@ struct CsvSource {
 
   std::filesystem::path path;  // With `contents`, it only names the source in errors.
   std::optional<std::string_view> contents;
+  /// Called once, after a valid file's last row, if it has unknown columns.
+  std::function<void(std::string_view file_name, std::span<const std::string> headers)>
+      on_ignored_columns = warn_of_ignored_columns;
 };
 
 using CsvRowHandler = std::function<Result<>(const CsvRow&)>;

@@ -17,8 +17,11 @@ enum AccountColumn : std::uint8_t {
   kMaxOpenOrders,
   kMaxMessagesPerSecond,
   kSelfTradePrevention,
+  kKilled,
+  kKillPending,
+  kRestrictedSymbols,
 };
-constexpr std::array<CsvColumn, 7> kAccountColumns{{
+constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {"account_id"},
     {"balance", true, SplitCheck::kMoney},
     {"max_order_notional", false, SplitCheck::kMoney},
@@ -26,6 +29,9 @@ constexpr std::array<CsvColumn, 7> kAccountColumns{{
     {"max_open_orders", false, SplitCheck::kAnywhere},
     {"max_messages_per_second", false, SplitCheck::kAnywhere},
     {"self_trade_prevention", false},
+    {.name = "killed", .is_required = false, .may_be_misnamed = false},
+    {.name = "kill_pending", .is_required = false, .may_be_misnamed = false},
+    {.name = "restricted_symbols", .is_required = false, .may_be_misnamed = false},
 }};
 
 enum InstrumentColumn : std::uint8_t {
@@ -35,8 +41,9 @@ enum InstrumentColumn : std::uint8_t {
   kLowerBand,
   kUpperBand,
   kEngine,
+  kHalted,
 };
-constexpr std::array<CsvColumn, 6> kInstrumentColumns{{
+constexpr std::array<CsvColumn, 7> kInstrumentColumns{{
     {"symbol"},
     {"tick_size"},
     // With both bands after it, as in 150,135,165, the price is a cell of its own.
@@ -44,6 +51,7 @@ constexpr std::array<CsvColumn, 6> kInstrumentColumns{{
     {"lower_band", false},
     {"upper_band", false},
     {"engine", false},
+    {.name = "halted", .is_required = false, .may_be_misnamed = false},
 }};
 
 template <typename Key>
@@ -107,6 +115,27 @@ Result<> read_limits(const CsvRow& row, AccountLimits& limits) {
   return row.parse_choice(kSelfTradePrevention, kSelfTradeModes).map([&](std::size_t index) {
     limits.self_trade_prevention = static_cast<SelfTradePrevention>(index);
   });
+}
+
+/// An import cannot apply these controls of `account show`, and must not drop them.
+Result<> check_no_controls(const CsvRow& row) {
+  const auto make_control_error = [&](std::size_t column, const char* command) {
+    return row.make_cell_error(
+        column, fmt::format("a file cannot set this control; clear the cell, and run `kestrel "
+                            "account {}` before the account gets a login",
+                            command));
+  };
+  for (const std::size_t column : {kKilled, kKillPending}) {
+    const auto is_killed = row.parse_flag(column);
+    KESTREL_RETURN_IF_ERROR(is_killed);
+    if (*is_killed) {
+      return make_control_error(column, "kill");
+    }
+  }
+  if (!row.is_empty(kRestrictedSymbols) && row.get_text(kRestrictedSymbols) != "[]") {
+    return make_control_error(kRestrictedSymbols, "restrict");
+  }
+  return {};
 }
 
 Result<Symbol> read_symbol(const CsvRow& row) {
@@ -173,6 +202,9 @@ Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::si
   KESTREL_RETURN_IF_ERROR(read_bands(row, reference_price, instrument));
   KESTREL_RETURN_IF_ERROR(
       read_optional_integer(row, kEngine, engine_limit - 1, instrument.engine_id));
+  const auto is_halted = row.parse_flag(kHalted);
+  KESTREL_RETURN_IF_ERROR(is_halted);
+  instrument.is_halted = *is_halted;
   return instrument;
 }
 
@@ -194,9 +226,13 @@ Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source,
     KESTREL_RETURN_IF_ERROR(check_unique(row, kAccountId, account.id, rows_by_id));
     KESTREL_RETURN_IF_ERROR(read_amount(row, kBalance, account.balance));
     KESTREL_RETURN_IF_ERROR(read_limits(row, account.limits));
+    KESTREL_RETURN_IF_ERROR(check_no_controls(row));
     return on_valid_row ? on_valid_row(row) : Result<>{};
   };
   KESTREL_RETURN_IF_ERROR(read_csv(source, kAccountColumns, read_row));
+  if (accounts.empty()) {
+    return make_error("{} contains no accounts", source.path.native());
+  }
   return accounts;
 }
 
@@ -214,6 +250,9 @@ Result<std::vector<Instrument>> load_instruments(const CsvSource& source, std::s
     return on_valid_row ? on_valid_row(row) : Result<>{};
   };
   KESTREL_RETURN_IF_ERROR(read_csv(source, kInstrumentColumns, read_row));
+  if (instruments.empty()) {
+    return make_error("{} contains no instruments", source.path.native());
+  }
   return instruments;
 }
 

@@ -16,7 +16,7 @@ inline constexpr std::array<std::string_view, 3> kSelfTradeModes{"off", "cancel_
                                                                  "cancel_oldest"};
 
 /// Reads accounts.csv, in file order. docs/configuration.md lists the columns. `on_valid_row`, if
-/// set, is called once for each account.
+/// set, is called once for each account. A file without a row is an error, as for instruments.
 [[nodiscard]] Result<std::vector<GenesisAccount>> load_accounts(
     const CsvSource& source, const CsvRowHandler& on_valid_row = {});
 

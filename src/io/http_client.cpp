@@ -156,6 +156,13 @@ class FailoverRequest {
       return;
     }
     Result<HttpResponse>& response = attempt.response;
+    if (response && response->status < 400 && policy_.required_header != nullptr &&
+        response->get_header_value(policy_.required_header).empty()) {
+      response = make_error(
+          "the response (HTTP status {}) has no {} header, so a proxy, another program or an "
+          "earlier release sent it",
+          response->status, policy_.required_header);
+    }
     const bool has_failed = !response || response->status >= 500;
     if (!has_failed && !(policy_.is_local_refusal && policy_.is_local_refusal(*response))) {
       result_ = {std::move(*response), server.url_index};

@@ -15,10 +15,13 @@ struct FailoverPolicy {
   /// has left it unanswered this long. Earlier attempts continue.
   Duration hedge_delay = Duration::max();
   std::function<void(const std::string& text)> report_progress;  // Called while the request waits.
-  /// Returns whether a response is one server's refusal to process the request, which says nothing
-  /// about other attempts. If any of those may have reached a server, it only ends the attempts at
-  /// its own.
+  /// Returns whether a 4xx response is one server's refusal to process the request, which says
+  /// nothing about other attempts. If any of those may have reached a server, it only ends the
+  /// attempts at its own.
   std::function<bool(const HttpResponse&)> is_local_refusal;
+  /// If set, a status below 400 without this header is a failure with an unknown effect, because a
+  /// proxy can answer with a page of its own.
+  const char* required_header = nullptr;
 };
 
 struct FailoverResult {
@@ -28,7 +31,7 @@ struct FailoverResult {
 
 /// Returns the first response with a status below 500 from any of `urls`, which are tried in turn
 /// from `first_index`. `request` must be idempotent. A URL is "http[s]://HOST:PORT". For the
-/// exception, see FailoverPolicy::is_local_refusal.
+/// exceptions, see FailoverPolicy::is_local_refusal and `required_header`.
 [[nodiscard]] Result<FailoverResult> send_with_failover(std::span<const std::string> urls,
                                                         std::size_t first_index,
                                                         const HttpRequest& request,

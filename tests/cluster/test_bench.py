@@ -13,6 +13,7 @@ import pytest
 
 from support.bench import SHORT_LOAD, run_bench
 from support.cluster import KESTREL, Cluster, run_kestrel
+from support.risk_desk import RiskDesk
 from support.waiting import TIMEOUT_SECONDS, wait_until
 
 # Gives the load's sessions a silence_timeout of 1.5 s, so a gateway's stall causes no failover.
@@ -72,6 +73,17 @@ def test_stress_is_checked_and_reported_apart_from_bystanders(options):
     assert stress["accepted_count"] + bystanders["accepted_count"] == report["accepted_count"]
     assert min(stress["accepted_count"], bystanders["accepted_count"]) > 0
     assert bystanders["disconnect_count"] == 0
+
+
+def test_noisy_client_floods_although_the_first_account_is_at_its_limit(tmp_path, watch_directory):
+    options = ("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, "--noisy-client")
+    run_kestrel("bench", "--init", tmp_path, "--set=fault_injection=true", *options)
+    watch_directory(tmp_path)
+    cluster = Cluster(tmp_path)
+    cluster.start_nodes()
+    assert float(RiskDesk(cluster).fetch_json("account show 1")["balance"]) < 10_000
+    cluster.set_fault_rules("engine", dict(sources=["gateway"], delay_ms=10))
+    assert run_bench("--config", tmp_path, *options)["stress_accounts"]["accepted_count"] > 0
 
 
 def test_idle_session_does_not_fail_over_between_slow_heartbeats():

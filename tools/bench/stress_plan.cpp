@@ -31,7 +31,7 @@ Result<StressPlan> StressPlan::create(const BenchOptions& options, const Genesis
   }
   plan.add_members(shape, logins, shares);
   if (options.has_noisy_client) {
-    logins = logins.subspan(shape.kind == StressKind::kQuotes ? logins.size() - 1 : 0);
+    logins = logins.subspan(plan.find_noisy_login(genesis, logins));
     plan.add_members(kFloodShape, logins, shares);
   }
   double bystander_share = 0;
@@ -68,6 +68,21 @@ void StressPlan::add_members(const StressShape& shape, std::span<const LoginPlan
     }
   }
   logins = logins.subspan(has_own_sessions ? count : 0);
+}
+
+std::size_t StressPlan::find_noisy_login(const Genesis& genesis,
+                                         std::span<const LoginPlan> logins) const {
+  boost::unordered_flat_map<AccountId, Money> balances;
+  for (const GenesisAccount& account : genesis.accounts) {
+    if (!is_stress_account(account.id)) {
+      balances.emplace(account.id, account.balance - account.filled);
+    }
+  }
+  const auto get_balance = [&](const LoginPlan& login) {
+    const auto entry = balances.find(login.credential.account_ids.front());
+    return entry == balances.end() ? Money{-1} : entry->second;
+  };
+  return std::ranges::max_element(logins, {}, get_balance) - logins.begin();
 }
 
 bool StressPlan::needs_own_thread(const LoginPlan& login) const {

@@ -42,6 +42,10 @@ class StressPlan {
   /// Removes the logins that get no other traffic from the front of `logins`.
   void add_members(const StressShape& shape, std::span<const LoginPlan>& logins,
                    AccountShares& shares);
+  /// Returns the index of the login whose first account has the highest balance and is no member.
+  /// An account at its limit passes only a few orders in each round trip, so it cannot flood.
+  [[nodiscard]] std::size_t find_noisy_login(const Genesis& genesis,
+                                             std::span<const LoginPlan> logins) const;
 
   boost::unordered_flat_map<AccountId, Member> members_;
 };

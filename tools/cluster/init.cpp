@@ -6,6 +6,7 @@
 #include "cluster/layout.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
+#include "config/password_key_record.h"
 #include "core/cpu_affinity.h"
 #include "core/directory.h"
 #include "core/password.h"
@@ -47,6 +48,7 @@ Result<Deployment> init_cluster(const fs::path& directory, const ClusterOptions&
   KESTREL_RETURN_IF_ERROR(prepare_directory(*deployment));
   KESTREL_RETURN_IF_ERROR(write_genesis(directory / deployment->genesis_path, data->genesis));
   KESTREL_RETURN_IF_ERROR(write_credentials(directory / kCredentialsFileName, data->credentials));
+  KESTREL_RETURN_IF_ERROR(record_password_key(*deployment));
   // The config file comes last: where it exists, the other files are complete.
   KESTREL_RETURN_IF_ERROR(write_deployment(*deployment));
   return load_deployment(deployment->config_path);

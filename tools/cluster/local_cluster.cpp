@@ -122,6 +122,9 @@ Result<> LocalCluster::start_node(NodeId node_id) const {
   if (!is_local_node(node_id)) {
     return make_error("{} is not a node of this host", name);
   }
+  if (const auto process = find_process(node_id); process && process->is_exiting()) {
+    KESTREL_RETURN_IF_ERROR(end_processes({node_id}, SIGKILL));
+  }
   SpawnOptions options = make_spawn_options(name);
   options.arguments = {executable_, get_role_name(node_id.role),
                        "--config",  deployment_.config_path,

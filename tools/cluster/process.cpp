@@ -146,6 +146,21 @@ std::optional<Process> Process::find(const std::filesystem::path& pid_path) {
   return process;
 }
 
+bool Process::is_exiting() const {
+  const std::filesystem::path directory = fmt::format("/proc/{}", pid_);
+  constexpr std::string_view kPendingField = "\nShdPnd:";
+  const std::string status = read_whole_file(directory / "status").value_or("");
+  const std::size_t offset = status.find(kPendingField);
+  const std::uint64_t pending_mask =
+      offset == std::string::npos
+          ? 0
+          : std::strtoull(&status[offset + kPendingField.size()], nullptr, 16);
+  // The link disappears when the main thread releases its address space.
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(directory / "exe", error);
+  return (pending_mask >> (SIGKILL - 1) & 1) != 0 || error == std::errc::no_such_file_or_directory;
+}
+
 Result<> Process::send_signal(int signal_number) const {
   if (syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) != 0 &&
       errno != ESRCH) {

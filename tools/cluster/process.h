@@ -35,6 +35,9 @@ class Process {
   [[nodiscard]] static std::optional<Process> find(const std::filesystem::path& pid_path);
 
   [[nodiscard]] pid_t get_pid() const { return pid_; }
+  /// Returns whether it has got SIGKILL or has begun to exit. It keeps its lock until the kernel
+  /// has freed its memory, which takes a large process seconds.
+  [[nodiscard]] bool is_exiting() const;
   /// Succeeds also if the process has already exited.
   [[nodiscard]] Result<> send_signal(int signal_number) const;
   /// Returns false on timeout. Reaps the process if it is a child of the caller.

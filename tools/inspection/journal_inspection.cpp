@@ -123,8 +123,8 @@ Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
   return Json{{"journals", std::move(journals)}};
 }
 
-Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
-                            const RowVisitor& visit_row) {
+Result<TrimPoint> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
+                                     const RowVisitor& visit_row) {
   const auto range = summarize_log(disk, false).and_then([&](const auto& log) {
     return log ? resolve_range(log->first_index, log->last_index, selection) : make_missing_error();
   });
@@ -153,7 +153,7 @@ Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
       KESTREL_RETURN_IF_ERROR(is_selected ? visitor.visit_v1_delivery(delivery) : Result<>{});
     }
   }
-  return {};
+  return !selection.first && range->first > 1 ? TrimPoint{range->first} : std::nullopt;
 }
 
 }  // namespace kestrel

@@ -137,8 +137,8 @@ Result<Json> summarize_trade_journals(DiskReader& disk, bool should_verify) {
   return journals;
 }
 
-Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection,
-                             const RowVisitor& visit_row) {
+Result<TrimPoint> visit_stream_events(DiskReader& disk, const JournalSelection& selection,
+                                      const RowVisitor& visit_row) {
   const auto generations = list_journal_generations(disk);
   KESTREL_RETURN_IF_ERROR(generations);
   if (generations->empty()) {
@@ -151,6 +151,7 @@ Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection
   std::optional<std::uint64_t> requested_first = selection.first;
   std::uint8_t generation =
       requested_first ? get_generation(Sequence{*requested_first}) : *generations->begin();
+  TrimPoint trim_point;
   while (true) {
     auto reader = TradeJournalReader::open(disk, generation);
     KESTREL_RETURN_IF_ERROR(reader);
@@ -159,12 +160,15 @@ Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection
       return make_error("the journal starts at {}, after the requested {}",
                         reader->get_first_sequence(), first);
     }
+    if (!requested_first && first > get_generation_range(0).after + 1) {
+      trim_point = to_underlying(first);
+    }
     const Sequence last = std::min(Sequence{selection.last}, reader->get_last_sequence());
     KESTREL_RETURN_IF_ERROR(visit_events(*reader, {first - 1, last}, visit_selected));
     const auto next = generations->upper_bound(generation);
     if (next == generations->end() ||
         get_generation_range(*next).after >= Sequence{selection.last}) {
-      return {};
+      return trim_point;
     }
     generation = *next;
     requested_first = to_underlying(get_generation_range(generation).after + 1);

@@ -65,13 +65,9 @@ ApiResult<Json> create_account(Call& call) {
 
 ApiResult<Json> import_accounts(Call& call) {
   ImportFile file{call};
-  const auto accounts = load_accounts(file.get_source(), file.make_row_recorder());
+  const auto accounts = load_accounts(file.make_source(), file.make_row_recorder());
   if (!accounts) {
     return make_api_error(kInvalidArgument, "{}", accounts.error().message);
-  }
-  if (accounts->empty()) {
-    return make_api_error(kInvalidArgument, "{} contains no accounts",
-                          file.get_source().path.native());
   }
   std::vector<AdminRequest> batch;
   for (const GenesisAccount& account : *accounts) {
@@ -85,10 +81,9 @@ ApiResult<Json> import_accounts(Call& call) {
     const auto account = std::ranges::find(rows, request.event.account_id, &GenesisAccount::id);
     return file.format_location(account - rows.begin(), "account_id");
   };
-  auto result = call.submit_batch(std::move(batch), format_subject);
-  KESTREL_RETURN_IF_ERROR(result);
-  (*result)["row_count"] = accounts->size();
-  return result;
+  return call.submit_batch(std::move(batch), format_subject).map([&](Json result) {
+    return file.add_summary(std::move(result));
+  });
 }
 
 ApiResult<Json> deposit_amount(Call& call) { return submit_transfer(call, EventType::kDeposit); }

@@ -133,6 +133,9 @@ ApiResult<Json> list_logins(Call& call) {
       }
     }
   }));
+  if (account_id && logins.empty()) {
+    KESTREL_RETURN_IF_ERROR(call.fetch_ledger());  // Fails for an unknown account.
+  }
   return Json{{"logins", std::move(logins)}};
 }
 

@@ -81,14 +81,10 @@ ApiResult<Json> add_instrument(Call& call) {
 
 ApiResult<Json> import_instruments(Call& call) {
   ImportFile file{call};
-  const auto instruments = load_instruments(file.get_source(), select_default_engine_count(call),
+  const auto instruments = load_instruments(file.make_source(), select_default_engine_count(call),
                                             file.make_row_recorder(), kMaxEngineCount);
   if (!instruments) {
     return make_api_error(kInvalidArgument, "{}", instruments.error().message);
-  }
-  if (instruments->empty()) {
-    return make_api_error(kInvalidArgument, "{} contains no instruments",
-                          file.get_source().path.native());
   }
   std::vector<AdminRequest> batch;
   for (const Instrument& instrument : *instruments) {
@@ -100,10 +96,9 @@ ApiResult<Json> import_instruments(Call& call) {
     return problem ? file.format_location(index, "engine") + ": " + *problem
                    : file.format_location(index, "symbol");
   };
-  auto result = call.submit_batch(std::move(batch), format_subject);
-  KESTREL_RETURN_IF_ERROR(result);
-  (*result)["row_count"] = instruments->size();
-  return result;
+  return call.submit_batch(std::move(batch), format_subject).map([&](Json result) {
+    return file.add_summary(std::move(result));
+  });
 }
 
 ApiResult<Json> halt_instrument(Call& call) {

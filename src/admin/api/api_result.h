@@ -4,6 +4,9 @@
 
 namespace kestrel::admin {
 
+/// In every response of an admin node: its name. It tells the node's answer from a proxy's.
+inline constexpr const char* kAdminNodeHeader = "Kestrel-Admin-Node";
+
 /// A status below 500 is a refusal: nothing changed. Other requests may be retried at any node.
 struct ErrorKind {
   int http_status = 0;

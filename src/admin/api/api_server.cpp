@@ -151,6 +151,8 @@ void ApiServer::add_routes(HttpRouter& router) {
   // The console fails over to other admin nodes. Any origin is safe, because a browser never adds
   // the token by itself.
   router.default_headers = {{"Access-Control-Allow-Origin", "*"},
+                            {"Access-Control-Expose-Headers", kAdminNodeHeader},
+                            {kAdminNodeHeader, format_node_name(node_id_)},
                             {"Cache-Control", "no-store"},
                             {"X-Content-Type-Options", "nosniff"}};
   for (const EndpointGroup& group : get_endpoint_groups()) {

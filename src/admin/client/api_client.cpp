@@ -28,7 +28,8 @@ HttpRequest make_request(const Endpoint& endpoint, const Json& values, const std
 /// A refusal without a code, such as that of the token, comes from one node's HTTP server or from a
 /// proxy. It is not the outcome of the request id.
 bool is_local_refusal(const HttpResponse& response) {
-  return response.status != 200 && !Json::parse(response.body, nullptr, false).contains("code");
+  return response.status != 200 && (response.get_header_value(kAdminNodeHeader).empty() ||
+                                    !Json::parse(response.body, nullptr, false).contains("code"));
 }
 
 Result<> add_config_defaults(ClientOptions& options) {
@@ -87,7 +88,8 @@ Result<HttpResponse> ApiClient::send_request(const HttpRequest& request, Duratio
   const std::chrono::duration<double> timeout{options_.timeout_seconds};
   const FailoverPolicy policy{std::chrono::duration_cast<Duration>(timeout), hedge_delay,
                               [&](const std::string& text) { progress.report_progress(text); },
-                              request.method == "POST" ? is_local_refusal : nullptr};
+                              request.method == "POST" ? is_local_refusal : nullptr,
+                              kAdminNodeHeader};
   auto result = send_with_failover(options_.urls, std::atomic_ref{url_index_}, request,
                                    options_.token, policy);
   KESTREL_RETURN_IF_ERROR(result);

@@ -102,6 +102,9 @@ ApiResult<Json> show_exposure(Call& call) {
   const auto sequence = call.begin_read();
   KESTREL_RETURN_IF_ERROR(sequence);
   const auto [views, unresponsive_gateways] = call.get_reader().fetch_views(account_ids, *sequence);
+  if (views.empty()) {
+    KESTREL_RETURN_IF_ERROR(call.fetch_ledger());  // Fails for an unknown account.
+  }
   Json result{{"account_id", call.get_account_id()},
               {"unresponsive_gateways", Json::array()},
               {"views", Json::array()}};

@@ -127,6 +127,12 @@ ApiResult<TradePage> export_trades(Call& call) {
   const Sequence end_sequence = std::min(through, *newest_sequence);
   auto page = read_page(call, {rest->after, std::min(rest->last, end_sequence)}, *newest_sequence);
   KESTREL_RETURN_IF_ERROR(page);
+  // An account with a row exists, so only an empty first page needs an account service.
+  const bool is_empty = page->rows.empty() || page->rows == kTradeCsvHeader;
+  if (is_empty && call.find_value<AccountId>("account_id") &&
+      !call.find_value<std::string>("position")) {
+    KESTREL_RETURN_IF_ERROR(call.fetch_ledger());
+  }
   const auto next_position = call.get_reader().confirm_position(
       *position, std::min(page->last_sequence, *newest_sequence));
   KESTREL_RETURN_IF_ERROR(next_position);

@@ -144,6 +144,10 @@ class OrderTracker {
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] const ClientAddress& get_client() const { return client_; }
   [[nodiscard]] std::uint32_t get_order_count() const { return orders_.size(); }
+  /// Counts an order and its unanswered Replaces once.
+  [[nodiscard]] std::uint32_t get_chain_count() const {
+    return orders_.size() - pending_replace_count_;
+  }
   [[nodiscard]] bool has_pending_requests() const { return pending_count_ > 0; }
   [[nodiscard]] bool has_previous_day_orders() const { return previous_day_count_ > 0; }
 

@@ -20,7 +20,7 @@ void answer_exposure_request(const Datagram& datagram, const AccountTable& accou
     if (account != nullptr && account->get_state() == AccountState::kActive &&
         account->get_client().sink != nullptr) {
       exposures.push_back({.account_id = *account_id,
-                           .open_order_count = account->get_orders().get_order_count(),
+                           .open_order_count = account->get_orders().get_chain_count(),
                            .epoch = account->get_epoch(),
                            .balance = account->get_ledger().balance,
                            .reserved = account->get_reserved().value_or(Money{}),
