@@ -16,7 +16,8 @@ each kind, listed below.
 | Declare more groups in code | That approach caused the first fault. Not built |
 | QuickFIX's `FIX44.xml` (commit 214d9ffe), unmodified, with its licence, compiled in | Chosen. The tests' initiator now validates the adapter's output against it too |
 
-The build makes TransactTime optional, because the first release documented requests without it.
+Until 0.3.1 the build made TransactTime optional, because the first release documented requests without it. It is now
+required, as in FIX 4.4: [a PossResend is dated by it](fix-trading-days.md).
 
 QuickFIX 1.15.1 trusts a data field's length, and reads beyond the message if it is too large. The dictionary would
 have exposed that before authentication. A scan of the lengths now precedes every parse. A wrong length in an intact

@@ -1,6 +1,7 @@
 # clock-offset-overflow: SendingTimes a century apart overflowed the FIX adapter's clock offset
 
-Status: fixed
+Status: fixed.
+[Confirmed days](../fix-trading-days.md) have since replaced `ArrivalEstimator` and its tests.
 
 Found by: a model, by reading.
 

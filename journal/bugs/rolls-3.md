@@ -1,6 +1,7 @@
 # rolls-3: a FIX order that waited in a tunnel entered the next day
 
-Status: fixed
+Status: fixed.
+[Confirmed days](../fix-trading-days.md) have since replaced `ArrivalEstimator` and its tests.
 
 Found by: a model tester.
 

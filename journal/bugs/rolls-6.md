@@ -10,11 +10,9 @@ engine were rejected.
 Cause: The gateway withholds System Event `S` until the last expiry. Until then, the adapter's orders name the previous
 day ([closes-2](closes-2.md)).
 
-Fix: After a close, requests wait in the adapter while an accepted order is open, and for 100 ms after its expiry,
-because `S` follows in the gateway's next write. As for queued reports, a cancel or 5 s ends the wait.
+Fix: An order names the day that its client has [confirmed](../fix-trading-days.md), so the gateway holds it until `S`.
+Until 0.3.1, requests waited in the adapter while an accepted order was open after a close, and for 100 ms longer.
 
-Test: `DayStartMayBeWithheldUntilShortlyAfterTheLastExpiry` covers the rule. A cluster test would depend on those 100
-ms, so there is none; the tester's case passes with delayed and with lost packets.
+Test: `test_order_enters_while_the_start_of_day_waits_for_an_expiry`.
 
-Cost: A request directly after a close gets its answer that much later. If `S` is withheld only for an unanswered
-request or another account of the login, an order still gets `market_closed` until then.
+Cost: Until `S`, the ClOrdIDs of the previous day are still in use.

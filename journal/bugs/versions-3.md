@@ -1,6 +1,7 @@
 # versions-3: an order that waited in a paused FIX adapter's socket entered the next day
 
 Status: fixed. [rolls-2](rolls-2.md), [rolls-3](rolls-3.md) and [rolls-5](rolls-5.md) have since changed the rule.
+[Confirmed days](../fix-trading-days.md) have since replaced `ArrivalEstimator` and its tests.
 
 Found by: a model tester.
 

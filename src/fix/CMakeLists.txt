@@ -12,12 +12,9 @@ endfunction()
 add_library(kestrel_fix_engine STATIC engine/dictionary.cpp)
 kestrel_use_quickfix(kestrel_fix_engine)
 
-# dictionary/ is an unmodified copy from QuickFIX, whose Debian package omits it. TransactTime is
-# made optional, because clients of release 0.1.0 did not have to send it.
+# dictionary/ is an unmodified copy from QuickFIX, whose Debian package omits it.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dictionary/FIX44.xml)
 file(READ dictionary/FIX44.xml dictionary)
-string(REPLACE "'TransactTime' required='Y'" "'TransactTime' required='N'" dictionary
-       "${dictionary}")
 file(CONFIGURE OUTPUT generated/fix44.inc CONTENT "R\"xml(@dictionary@)xml\"\n" @ONLY)
 target_include_directories(kestrel_fix_engine PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 install(FILES dictionary/LICENSE TYPE DOC RENAME LICENSE.quickfix)

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "io/tcp_server.h"
-
 namespace kestrel::fix {
 namespace {
 
@@ -19,20 +17,14 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 }  // namespace
 
-void Adapter::on_connect(ConnectionId connection_id, ClockReading /*now*/) {
-  const ClockReading now = read_clocks();
-  const Duration age = transport_.get_connection_age(connection_id);
-  sockets_[connection_id] = &connections_.emplace_back(
-      context_, get_peer_address_(connection_id),
-      ClockReading{.monotonic = now.monotonic - age, .wall = now.wall - age});
+void Adapter::on_connect(ConnectionId connection_id, ClockReading now) {
+  sockets_[connection_id] =
+      &connections_.emplace_back(context_, get_peer_address_(connection_id),
+                                 now.monotonic - transport_.get_connection_age(connection_id));
 }
 
-void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) {
-  const SocketRead read{.time = now.monotonic,
-                        .receive_time = now.wall - transport_.get_input_age(connection_id),
-                        .is_full = bytes.size() == TcpServer::kMaxReadSize,
-                        .has_trailing_input = transport_.has_peer_closed(connection_id)};
-  sockets_.at(connection_id)->on_data(bytes, read);
+void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading /*now*/) {
+  sockets_.at(connection_id)->on_data(bytes);
 }
 
 void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <climits>
+
 namespace kestrel::fix {
 namespace {
 
@@ -16,34 +19,26 @@ constexpr Duration kFlowControlDelay = 5s;
 constexpr std::size_t kRequestPauseSize = 2 * kReportPauseSize;
 constexpr int kMaxMessagesPerPoll = 256;
 
-/// The gateway would reject an order that is forwarded before a withheld start of day.
-bool has_outstanding_reports(const OrderTracker& tracker) {
-  return tracker.get_event_count() > 0 || tracker.may_have_withheld_day_start();
-}
-
 }  // namespace
 
-Connection::Connection(AdapterContext& context, std::uint32_t address, ClockReading connect_time)
+Connection::Connection(AdapterContext& context, std::uint32_t address, MonotonicTime connect_time)
     : context_{context},
       address_{address},
-      connect_time_{connect_time.wall},
-      arrival_estimator_{connect_time},
       logon_deadline_{context.now.monotonic + kLogonTimeout},
-      socket_empty_time_{connect_time.monotonic} {}
+      socket_empty_time_{connect_time} {}
 
-void Connection::on_data(Bytes bytes, SocketRead read) {
+void Connection::on_data(Bytes bytes) {
   if (is_closed()) {
     return;
   }
   std::vector<InboundMessage> messages;
   const Result<> result =
       framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, messages);
-  read.has_trailing_input |= framer_.has_partial_message();
-  arrival_estimator_.set_arrival_times(read, messages);
   for (InboundMessage& message : messages) {
-    // The kernel rounds the time of the handshake, which may stand for the start of the day.
-    message.arrival_time = std::max(message.arrival_time, connect_time_);
-    clock_probe_.on_message(message);
+    if (last_early_number_) {
+      last_early_number_ = std::clamp(get_number(parse_message(message.text), Tag::kMsgSeqNum),
+                                      *last_early_number_, INT_MAX - 1);
+    }
     message.min_receive_time = socket_empty_time_;
     message.read_time = context_.now.monotonic;
     input_.push_message(std::move(message));
@@ -62,10 +57,10 @@ void Connection::on_data(Bytes bytes, SocketRead read) {
 
 void Connection::on_socket_checked(bool has_unread_input) {
   const MonotonicTime now = context_.now.monotonic;
+  has_unread_input_ = has_unread_input || framer_.has_partial_message();
   if (socket_state_ == SocketState::kPaused) {
     flow_control_end_time_ = now + kFlowControlDelay;
   } else if (!has_unread_input) {
-    arrival_estimator_.on_socket_empty(context_.now);
     socket_empty_time_ = now >= flow_control_end_time_ ? now : socket_empty_time_;
   }
   if (is_serving() && has_unread_input && socket_state_ == SocketState::kReading) {
@@ -126,7 +121,7 @@ void Connection::start_session() {
   if (const Result<> result = SessionEngine::check_logon(context_.database, *logon_); !result) {
     return close(result.error().message);
   }
-  session_ = std::make_unique<Session>(context_, logon_->credentials, connect_time_);
+  session_ = std::make_unique<Session>(context_, logon_->credentials);
   state_ = State::kAuthenticating;
 }
 
@@ -145,9 +140,6 @@ void Connection::discard_session() {
 
 void Connection::on_poll() {
   has_pending_work_ = false;
-  if (session_) {
-    session_->set_clock_offset(arrival_estimator_.get_clock_offset());
-  }
   if (const auto reason = session_ ? session_->get_stop_reason() : std::nullopt) {
     close(get_stop_message(*reason));
   } else if (is_serving()) {
@@ -167,7 +159,6 @@ void Connection::on_adapter_pause() {
   logon_deadline_ = context_.now.monotonic + kLogonTimeout;
   recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   flow_control_end_time_ = context_.now.monotonic + kFlowControlDelay;
-  clock_probe_.restart_timeout(context_.now.monotonic);
   if (is_serving()) {
     get_engine()->on_client_activity();
   }
@@ -183,36 +174,8 @@ bool Connection::must_hold_requests() const {
     return context_.now.monotonic < recovery_deadline_ ||
            (tracker.is_ready() && !input_.has_cancel());
   }
-  return has_outstanding_reports(tracker) && !input_.has_cancel() &&
+  return tracker.get_event_count() > 0 && !input_.has_cancel() &&
          (context_.now.monotonic < backlog_deadline_ || output_.size() >= kReportPauseSize);
-}
-
-/// Returns whether the first message is dated today, but may be a request of the previous day.
-bool Connection::is_request_day_uncertain() const {
-  const InboundMessage& message = input_.get_first_message();
-  const WallTime start_time = session_->get_day_start_time();
-  return message.min_sending_time < start_time && message.arrival_time >= start_time &&
-         is_day_bound_request(message.text);
-}
-
-bool Connection::must_await_clock_probe() const {
-  return session_->get_tracker().is_current() && is_request_day_uncertain() &&
-         !clock_probe_.has_finished(session_->get_day_start_time(), context_.now.monotonic);
-}
-
-/// It is also due if the client's next request would be dated before the start of day.
-void Connection::send_due_clock_probe(SessionEngine& engine) {
-  const WallTime start_time = session_->get_day_start_time();
-  if (engine.get_state() > SessionEngine::State::kActive || engine.get_sender().is_resending() ||
-      !session_->get_tracker().is_current() || clock_probe_.has_started(start_time)) {
-    return;
-  }
-  const Duration delay = arrival_estimator_.get_last_delay();
-  const bool may_seem_stale =
-      delay > 0s && std::max(context_.now.wall - delay, connect_time_) < start_time;
-  if (may_seem_stale || (!input_.is_empty() && is_request_day_uncertain())) {
-    engine.send_session_message(clock_probe_.start_probe(start_time, read_clocks()));
-  }
 }
 
 /// Returns whether the tracker would be current if its reports could be sent.
@@ -231,14 +194,19 @@ bool Connection::must_unblock_recovery(const SessionEngine& engine) const {
 bool Connection::can_process_message(const SessionEngine& engine) const {
   return engine.get_state() < SessionEngine::State::kDraining && !input_.is_empty() &&
          output_.size() < kRequestPauseSize && queued_answer_size_ < kRequestPauseSize &&
-         !engine.get_sender().is_resending() && !must_await_clock_probe() &&
+         !engine.get_sender().is_resending() &&
          (!must_hold_requests() || is_session_message(input_.get_first_message().text));
 }
 
 void Connection::serve_client(SessionEngine& engine) {
+  if (last_early_number_ && !has_unread_input_) {
+    session_->on_early_input_end(*std::exchange(last_early_number_, std::nullopt) + 1);
+  }
   process_reports(engine);
   process_input(engine);
-  send_due_clock_probe(engine);
+  if (session_->needs_test_request()) {
+    engine.request_test_request();
+  }
   engine.on_poll();
   if (engine.get_state() >= SessionEngine::State::kDraining) {
     return start_draining();
@@ -259,7 +227,7 @@ void Connection::process_reports(SessionEngine& engine) {
   if (tracker.is_current() || is_recovery_blocked(engine)) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
-  if (!tracker.is_current() || !has_outstanding_reports(tracker)) {
+  if (!tracker.is_current() || tracker.get_event_count() == 0) {
     backlog_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
 }
@@ -268,10 +236,6 @@ void Connection::process_input(SessionEngine& engine) {
   const MessageSender& sender = engine.get_sender();
   queued_answer_size_ = sender.has_queued_reports() ? queued_answer_size_ : 0;
   for (int count = 0; count < kMaxMessagesPerPoll && can_process_message(engine); ++count) {
-    if (is_request_day_uncertain()) {
-      input_.set_first_arrival_time(
-          arrival_estimator_.revise_arrival_time(input_.get_first_message()));
-    }
     const std::size_t queued_size = sender.get_queued_size();
     input_.process_message(engine);
     queued_answer_size_ += sender.get_queued_size() - queued_size;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "fix/arrival_estimator.h"
-#include "fix/clock_probe.h"
 #include "fix/input_queue.h"
 #include "fix/message_framer.h"
 #include "fix/session.h"
@@ -27,9 +25,9 @@ class Connection {
   };
 
   /// `connect_time` is that of the handshake, which precedes the accept.
-  Connection(AdapterContext& context, std::uint32_t address, ClockReading connect_time);
+  Connection(AdapterContext& context, std::uint32_t address, MonotonicTime connect_time);
 
-  void on_data(Bytes bytes, SocketRead read);
+  void on_data(Bytes bytes);
   /// Call in each round, after its input.
   void on_socket_checked(bool has_unread_input);
   void on_output_written(std::size_t size);
@@ -91,21 +89,18 @@ class Connection {
   [[nodiscard]] bool must_unblock_recovery(const SessionEngine& engine) const;
   [[nodiscard]] bool can_process_message(const SessionEngine& engine) const;
   [[nodiscard]] bool must_hold_requests() const;
-  [[nodiscard]] bool is_request_day_uncertain() const;
-  [[nodiscard]] bool must_await_clock_probe() const;
-  void send_due_clock_probe(SessionEngine& engine);
 
   AdapterContext& context_;
   std::uint32_t address_;
-  WallTime connect_time_;
-  ArrivalEstimator arrival_estimator_;
-  ClockProbe clock_probe_;
   MessageFramer framer_;
   InputQueue input_;
   std::string output_;
   State state_ = State::kAwaitingLogon;
   SocketState socket_state_ = SocketState::kReading;
   bool has_pending_work_ = false;
+  bool has_unread_input_ = true;  // Also a partial message.
+  /// The highest MsgSeqNum so far, while input may precede the Logon's answer.
+  std::optional<int> last_early_number_ = 0;
   std::optional<Logon> logon_;
   std::unique_ptr<Session> session_;
   const char* logon_delay_cause_ = "";

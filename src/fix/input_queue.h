@@ -41,9 +41,6 @@ class InputQueue {
 
   [[nodiscard]] bool is_empty() const { return messages_.empty(); }
   [[nodiscard]] const InboundMessage& get_first_message() const { return messages_.front(); }
-  void set_first_arrival_time(std::chrono::system_clock::time_point time) {
-    messages_.front().arrival_time = time;
-  }
   [[nodiscard]] std::ptrdiff_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] bool has_cancel() const { return cancel_count_ > 0; }
   [[nodiscard]] bool may_have_reduction() const { return possible_reduction_count_ > 0; }

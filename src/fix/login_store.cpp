@@ -36,8 +36,8 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
           state.first_order_id_of_day, state.last_sending_time, state.exclusive_epoch,
-          state.last_accepted_order_id, state.account_id, state.day_confirmation.trading_day,
-          state.day_confirmation.generation, state.day_confirmation.first_number,
+          state.last_accepted_order_id, state.account_id, state.day_confirmation.day.number,
+          state.day_confirmation.day.generation, state.day_confirmation.first_number,
           state.has_cancel_on_disconnect, state.granted_epoch);
 }
 
@@ -264,8 +264,14 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderI
     state_.day_start_time = origin.start_time;
     state_.first_order_id_of_day = OrderId{to_underlying(state_.last_accepted_order_id) + 1};
     may_have_expired_rows_ = true;
-  } else if (origin.has_new_cursor_generation) {
-    state_.first_order_id_of_day = state_.next_order_id;  // The engines have forgotten all ids.
+  } else {
+    if (origin.has_new_cursor_generation) {
+      state_.first_order_id_of_day = state_.next_order_id;  // The engines have forgotten all ids.
+    }
+    if (TradingDay& day = state_.day_confirmation.day;
+        day == TradingDay{trading_day, state_.generation}) {
+      day.generation = origin.generation;  // The new generation continues that day.
+    }
   }
   is_day_known_ = true;
   state_.trading_day = trading_day;

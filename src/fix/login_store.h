@@ -27,10 +27,17 @@ struct DayOrigin {
   WallTime start_time;                        // No earlier than the day's start.
 };
 
-/// The client sent its messages from `first_number` on when `trading_day` was open or next to open.
-struct DayConfirmation {
-  std::uint32_t trading_day = 0;  // 0 if no day is confirmed.
+/// A restore can lower the number, so it identifies a day only within a generation.
+struct TradingDay {
+  std::uint32_t number = 0;  // 0 for no day.
   int generation = kUnknownGeneration;
+
+  bool operator==(const TradingDay&) const = default;
+};
+
+/// The client sent its messages from `first_number` on when `day` was open or next to open.
+struct DayConfirmation {
+  TradingDay day;
   int first_number = 0;
 
   bool operator==(const DayConfirmation&) const = default;

@@ -9,7 +9,6 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr Duration kMaxClockSkew = 120s;
 constexpr int kMaxHeartbeatSeconds = 300;
 // A report can echo the fields of an order, of its replace, and of the request that it refuses.
 constexpr int kMaxOutboundMessageSize = 4 * kMaxMessageSize;

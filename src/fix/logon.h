@@ -13,6 +13,9 @@
 
 namespace kestrel::fix {
 
+/// The most by which a client's clock may differ from the adapter's.
+inline constexpr Duration kMaxClockSkew = 120s;
+
 struct LogonCredentials {
   Username username;
   Password password;

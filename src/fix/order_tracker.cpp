@@ -8,7 +8,7 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr Duration kMaxClockSkew = 1min;
+constexpr Duration kMaxGatewayClockSkew = 1min;
 
 /// OUCH timestamps have no date. Returns the last time up to `bound` that has `timestamp`.
 WallTime find_latest_time(ouch::Timestamp timestamp, WallTime bound) {
@@ -41,11 +41,6 @@ void OrderTracker::process_slice() {
       return;
     }
     events_.pop_front();
-  }
-  if (has_expiring_orders_) {  // An order from after the close is PendingNew until its reject.
-    const std::vector<Order> orders = store_.load_open_orders(0, 1);
-    has_expiring_orders_ =
-        is_market_closed_ && !orders.empty() && orders.front().status != OrderStatus::kPendingNew;
   }
   if (is_current()) {
     import_filters_.clear();
@@ -84,6 +79,8 @@ void OrderTracker::on_executed(const ouch::Executed& report) {
 void OrderTracker::on_system_event(const ouch::SystemEvent& report) {
   if (recovery_) {  // The end marker will have the day.
     recovery_->reconciliation.is_market_closed = report.code == ouch::EventCode::kEndOfDay;
+    recovery_->reconciliation.day_start_count +=
+        report.code == ouch::EventCode::kStartOfDay ? 1 : 0;
     return;
   }
   if (report.code == ouch::EventCode::kStartOfDay) {
@@ -108,7 +105,7 @@ bool OrderTracker::has_day_ended(const Order& order) const {
 template <typename Report>
 bool OrderTracker::process_event(const Report& report) {
   if (std::optional<Order> order = store_.find_open_order(report.order_id)) {
-    event_time_ = find_latest_time(report.timestamp, now_ + kMaxClockSkew);
+    event_time_ = find_latest_time(report.timestamp, now_ + kMaxGatewayClockSkew);
     apply_report(*order, report);
     advance_pending_request(*order);
     store_.save_order(*order);
@@ -123,7 +120,6 @@ bool OrderTracker::process_event(const ouch::Executed& report) {
 
 bool OrderTracker::process_event(const ouch::SystemEvent& report) {
   is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
-  has_expiring_orders_ = is_market_closed_;
   if (report.code == ouch::EventCode::kStartOfDay) {
     store_.on_start_of_day();
   }
@@ -145,12 +141,12 @@ void OrderTracker::process_execution(std::optional<Order> order, const ouch::Exe
     output_.send_report(make_unknown_execution_news(report));
     return;
   }
-  WallTime time_bound = now_ + kMaxClockSkew;
+  WallTime time_bound = now_ + kMaxGatewayClockSkew;
   if (report.execution_time != 0) {
     time_bound = WallTime{Duration{report.execution_time}};
   } else if (report.is_restated && has_day_ended(*order) && order->terms.get_request_time()) {
     // The login may have been away for days, but the order lived for one.
-    time_bound = std::min(time_bound, order->terms.request_time + 24h - kMaxClockSkew);
+    time_bound = std::min(time_bound, order->terms.request_time + 24h - kMaxGatewayClockSkew);
   }
   event_time_ = find_latest_time(report.timestamp, time_bound);
   apply_report(*order, report);
@@ -183,7 +179,6 @@ void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
     reduce_order(order, subtract_saturating(order.open_quantity, report.quantity), reason_name);
   } else {
     const bool is_expired = report.reason == CancelReason::kExpired;
-    last_expiry_time_ = is_expired ? now_ : last_expiry_time_;
     close_order(order, is_expired ? OrderStatus::kExpired : OrderStatus::kCanceled, reason_name);
   }
 }

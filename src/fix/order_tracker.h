@@ -27,10 +27,9 @@ class OrderTracker final : public ClientListener {
     virtual void send_cancel(const Order& order, Quantity open_quantity) = 0;
   };
 
-  /// `now` refers to the caller's current time. No request arrived before `connect_time`.
-  OrderTracker(LoginStore& store, const WallTime& now, Output& output,
-               WallTime connect_time = WallTime::max())
-      : store_{store}, now_{now}, output_{output}, first_recovery_time_{connect_time} {}
+  /// `now` refers to the caller's current time.
+  OrderTracker(LoginStore& store, const WallTime& now, Output& output)
+      : store_{store}, now_{now}, output_{output} {}
 
   /// Applies a bounded part of the queued reports, or of the stored mass cancel.
   void process_slice();
@@ -46,20 +45,17 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool has_reconciled() const { return has_reconciled_; }
   /// While this is true, the caller must have a balance query outstanding.
   [[nodiscard]] bool is_awaiting_day() const { return is_awaiting_day_; }
-  /// Returns whether the gateway may be withholding a start of day, which follows the last expiry.
-  [[nodiscard]] bool may_have_withheld_day_start() const {
-    return is_market_closed_ && (has_expiring_orders_ || now_ < last_expiry_time_ + kDayStartDelay);
-  }
+  /// As of the reports that have been applied.
+  [[nodiscard]] bool is_market_closed() const { return is_market_closed_; }
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
 
   /// Returns the newest DayStartTime of any answer, or WallTime{}. Unlike the store's start
   /// time, it is never a later bound.
   [[nodiscard]] WallTime get_observed_day_start_time() const { return observed_day_start_time_; }
 
-  /// Returns the value of ouch::EnterOrder::expected_day. Requires is_current.
-  [[nodiscard]] std::uint32_t get_expected_day() const {
-    return supports_expected_day_ ? store_.get_trading_day() : 0;
-  }
+  /// Returns the day on which the first OUCH session started, unless an open or a failover preceded
+  /// its end marker. Requires has_reconciled.
+  [[nodiscard]] std::optional<TradingDay> get_login_day() const { return login_day_; }
 
   /// Sends the answer to a request that the adapter decides itself.
   void send_answer(Message message);
@@ -67,7 +63,7 @@ class OrderTracker final : public ClientListener {
   void update_order(Order& order);
 
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
-  void start_recovery() { recovery_ = Recovery{}; }
+  void start_recovery();
   void on_restated_order(const ouch::Accepted& report);
   /// Takes an end marker, before on_account_ready, or the answer to a balance query.
   void on_query_answer(const ouch::AccountQueryResponse& answer);
@@ -88,8 +84,6 @@ class OrderTracker final : public ClientListener {
 
  private:
   static constexpr std::size_t kSliceSize = 512;
-  /// The gateway sends a withheld start of day in the write after that of the last expiry.
-  static constexpr Duration kDayStartDelay = 100ms;
 
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
 
@@ -109,6 +103,8 @@ class OrderTracker final : public ClientListener {
     std::map<OrderId, RestatedOrder> open_orders;  // Those not yet matched.
     /// The quantity and notional of today's missed executions that no stored order explains.
     std::map<OrderId, std::pair<Quantity, Money>> unknown_executions;
+    bool is_first = false;    // Of this tracker's first OUCH session.
+    int day_start_count = 0;  // Of System Events, including the one that starts each session.
     bool is_market_closed = false;
     bool is_history_unavailable = false;
     bool has_account_changed = false;  // The stored orders and cursor are of another account.
@@ -191,21 +187,18 @@ class OrderTracker final : public ClientListener {
   std::deque<Event> events_;
   std::optional<WallTime> event_time_;  // Of the event being applied; absent if it was not seen.
   std::optional<Recovery> recovery_;
+  std::optional<TradingDay> login_day_;
   bool is_market_closed_ = false;
-  bool has_expiring_orders_ = false;  // An accepted order is still open after the close.
-  WallTime last_expiry_time_;
-  /// Stands for a missing DayStartTime in the first recovery; then WallTime::max().
-  WallTime first_recovery_time_;
   WallTime start_of_day_time_;  // When the last live start of day arrived.
   WallTime observed_day_start_time_;
   std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
   /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
   std::vector<Message> import_filters_;
+  bool has_session_ = false;
   bool is_ready_ = false;
   bool has_reconciled_ = false;
   bool is_awaiting_day_ = false;
   bool has_cancel_on_disconnect_ = false;
-  bool supports_expected_day_ = false;  // Gateways up to 0.2.0 have neither that nor PriorEpoch.
 };
 
 }  // namespace kestrel::fix

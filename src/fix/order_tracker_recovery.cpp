@@ -75,9 +75,12 @@ void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_v
   }
 }
 
+void OrderTracker::start_recovery() {
+  recovery_ = Recovery{{.is_first = !std::exchange(has_session_, true)}};
+}
+
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
   has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
-  supports_expected_day_ |= answer.prior_epoch.has_value();
   observed_day_start_time_ =
       std::max(observed_day_start_time_, WallTime{Duration{answer.day_start_time}});
   if (recovery_) {
@@ -127,9 +130,7 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
   }
   Reconciliation& reconciliation = recovery_->reconciliation;
   reconciliation.is_history_unavailable = outcome == RecoveryOutcome::kHistoryUnavailable;
-  reconciliation.day_start_time =
-      find_day_start_time(reconciliation.end_marker, now_,
-                          std::min(now_, std::exchange(first_recovery_time_, WallTime::max())));
+  reconciliation.day_start_time = find_day_start_time(reconciliation.end_marker, now_, now_);
   if (!has_reconciled_) {  // After a failover, the client library does this.
     complete_cancel_on_disconnect(reconciliation);
   }
@@ -189,6 +190,9 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
   store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
+  if (reconciliation.is_first && reconciliation.day_start_count == 1) {
+    login_day_ = {marker.trading_day, origin.generation};
+  }
   reconciliation.highest_own_order_id = find_highest_own_order_id(reconciliation);
   bool may_lack_earlier_days = false;
   if (!cursor) {  // Only today's executions are restated. A cursor's generation hides earlier ones.

@@ -15,24 +15,6 @@ constexpr const char* kDuplicateText = "ClOrdID (11) is already used";
 constexpr const char* kPossibleDuplicate =
     "possible_duplicate: the account may have orders that this adapter has not stored";
 
-bool is_resend(const Message& request) {
-  return get_field(request, Tag::kPossDupFlag) == "Y" ||
-         get_field(request, Tag::kPossResend) == "Y";
-}
-
-/// Returns whether `request` is a resend that was first sent in a second before that of `time`,
-/// which is by the client's clock.
-bool was_first_sent_before(const Message& request, WallTime time) {
-  const std::string text = format_timestamp(time);
-  const std::string bound = text.substr(0, text.find('.'));
-  // With PossResend, OrigSendingTime is that of the application's resend, not of the request.
-  const bool is_application_resend = get_field(request, Tag::kPossResend) == "Y";
-  const bool has_sending_time = request.contains(Tag::kOrigSendingTime);
-  return is_resend(request) && (get_field(request, Tag::kOrigSendingTime, bound) < bound ||
-                                ((is_application_resend || !has_sending_time) &&
-                                 get_field(request, Tag::kTransactTime, bound) < bound));
-}
-
 bool has_symbol_and_side(const Message& request, const Order& order) {
   return request.at(Tag::kSymbol) == order.symbol &&
          request.at(Tag::kSide) == format_side(order.side);
@@ -87,6 +69,7 @@ tl::expected<void, CancelRejection> check_amendment(const Message& request,
 
 void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
   arrival_time_ = arrival_time;
+  request_day_ = day_confirmer_.find_request_day(request, arrival_time);
   if (client_.is_account_ready(0)) {
     store_.skip_used_order_ids(client_.get_next_order_id(0));
   }
@@ -124,9 +107,10 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
 
 void RequestHandler::process_deferred_requests() {
   while (may_have_deferred_requests_ && tracker_.has_reconciled() && !tracker_.has_mass_cancel()) {
-    const std::optional<DeferredMessage> request = store_.pop_message(MessageQueue::kRequests);
+    std::optional<DeferredMessage> request = store_.pop_message(MessageQueue::kRequests);
     may_have_deferred_requests_ = request.has_value();
     if (request) {
+      request->fields.erase(Tag::kMsgSeqNum);  // A reset may have followed it.
       on_request(request->fields, request->time);
     }
   }
@@ -187,13 +171,8 @@ bool RequestHandler::may_be_duplicate(const Message& request) const {
   return (store_.has_unknown_orders() || !tracker_.has_reconciled()) && is_resend(request);
 }
 
-bool RequestHandler::is_stale(const Message& request) const {
-  const WallTime start_time = store_.get_day_start_time();
-  return arrival_time_ < start_time || was_first_sent_before(request, start_time + clock_offset_);
-}
-
 tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const Message& request) {
-  if (is_stale(request)) {
+  if (!request_day_) {
     return tl::unexpected{OrderRejection{OrderRejectCode::kStaleOrder, kStaleText}};
   }
   if (client_.get_output_size() >= kMaxGatewayOutputSize ||
@@ -230,10 +209,10 @@ void RequestHandler::enter_order(const Message& request) {
   const auto result = check_new_order(request).and_then(
       [&](const ouch::EnterOrder& entry) { return submit_order(request, entry); });
   if (!result) {
-    const bool is_of_earlier_day =
-        result.error().code == OrderRejectCode::kStaleOrder ||
-        (is_stale(request) &&
-         was_first_sent_before(request, tracker_.get_observed_day_start_time() + clock_offset_));
+    // A possible duplicate may be live today, and its times may be truncated to whole seconds.
+    const WallTime start_time = tracker_.get_observed_day_start_time();
+    const bool is_of_earlier_day = result.error().code == OrderRejectCode::kStaleOrder ||
+                                   is_resend_from_before(request, now_ + 1s, start_time);
     store_.save_rejection(request.at(Tag::kClOrdId), result.error(), is_of_earlier_day);
     tracker_.send_answer(make_order_reject(request, result.error()));
   }
@@ -244,7 +223,7 @@ tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& r
   KESTREL_RETURN_IF_ERROR(check_availability());
   const Order order = store_.create_order(entry, make_request_terms(request, entry));
   entry.client_order_id = get_ouch_client_order_id(order);
-  entry.expected_day = tracker_.get_expected_day();  // A start of day may be in transit.
+  entry.expected_day = request_day_.value();  // A close or an open may be in transit.
   KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
   store_.advance_order_id();
   store_.save_order(order);
@@ -258,14 +237,15 @@ void RequestHandler::amend_order(const Message& request) {
   const bool is_cancel = request.at(Tag::kMsgType) == message_type::kOrderCancelRequest;
   if (result && !is_cancel) {
     result = replace_order(request, *order);
-  } else if (result && get_field(request, Tag::kPossResend) == "Y" && is_stale(request)) {
+  } else if (result && get_field(request, Tag::kPossResend) == "Y" &&
+             is_resend_from_before(request, arrival_time_, store_.get_day_start_time())) {
     // Today's order may reuse the OrigClOrdID. Any other cancel precedes that order in sequence.
     result = make_rejection(CancelRejectCode::kOther, kStaleText);
   } else if (result) {
     order->cancel_client_order_id = request.at(Tag::kClOrdId);
   }
   if (!result) {
-    if (!is_cancel && order && order->is_open() && !is_stale(request)) {
+    if (!is_cancel && order && order->is_open() && request_day_) {
       store_.save_request(request.at(Tag::kClOrdId), order->key);
     }
     tracker_.send_answer(
@@ -325,7 +305,7 @@ void RequestHandler::start_mass_cancel(const Message& request) {
     store_.push_message(MessageQueue::kRequests, {request, arrival_time_});
     return;
   }
-  if (is_stale(request) || may_be_duplicate(request)) {  // It would cancel later orders.
+  if (!request_day_ || may_be_duplicate(request)) {  // It would cancel later orders.
     tracker_.send_answer(make_mass_cancel_reject(
         request, {MassCancelRejectCode::kOther,
                   may_be_duplicate(request) ? kPossibleDuplicate : kStaleText}));

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "client/client_session.h"
+#include "fix/day_confirmer.h"
 #include "fix/order_tracker.h"
 
 namespace kestrel::fix {
@@ -13,18 +14,17 @@ namespace kestrel::fix {
 class RequestHandler {
  public:
   /// `now` refers to the caller's current time. `currency` is that of all prices.
-  RequestHandler(LoginStore& store, OrderTracker& tracker, ClientSession& client,
-                 const WallTime& now, const std::string& currency)
+  RequestHandler(LoginStore& store, OrderTracker& tracker, const DayConfirmer& day_confirmer,
+                 ClientSession& client, const WallTime& now, const std::string& currency)
       : store_{store},
         tracker_{tracker},
+        day_confirmer_{day_confirmer},
         client_{client},
         now_{now},
         expected_values_{store.get_username(), currency} {}
 
   /// `request` satisfies the contract of SessionListener::on_fix_request.
   void on_request(const Message& request, WallTime arrival_time);
-  /// The client's clock is ahead of the adapter's by `offset`.
-  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   /// From now on, a request can only reduce orders.
   void on_connection_end() { is_connection_closed_ = true; }
   /// Handles the mass cancels that an earlier connection could not decide. Call it after each slice
@@ -47,8 +47,6 @@ class RequestHandler {
   /// Fails if only requests that reduce an order are allowed now.
   [[nodiscard]] tl::expected<void, OrderRejection> check_availability() const;
   [[nodiscard]] bool may_be_duplicate(const Message& request) const;
-  /// Returns whether `request` was first sent before the current trading day began.
-  [[nodiscard]] bool is_stale(const Message& request) const;
   /// Returns the OUCH fields of a NewOrderSingle or replace that may be submitted now.
   [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> check_order(const Message& request);
   [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> check_new_order(
@@ -59,11 +57,13 @@ class RequestHandler {
 
   LoginStore& store_;
   OrderTracker& tracker_;
+  const DayConfirmer& day_confirmer_;
   ClientSession& client_;
   const WallTime& now_;
   ExpectedValues expected_values_;
-  WallTime arrival_time_;  // Of the request in progress.
-  Duration clock_offset_{};
+  // Of the request in progress.
+  WallTime arrival_time_;
+  std::optional<std::uint32_t> request_day_;  // Absent if it is stale.
   bool is_connection_closed_ = false;
   bool may_have_deferred_requests_ = true;
 };

@@ -13,11 +13,10 @@ constexpr Duration kEndMarkerTimeout = 500ms;  // The marker waits for every eng
 
 }  // namespace
 
-Session::Session(AdapterContext& context, const LogonCredentials& credentials,
-                 WallTime connect_time)
+Session::Session(AdapterContext& context, const LogonCredentials& credentials)
     : context_{context},
       store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
-      tracker_{store_, context.now.wall, *this, connect_time},
+      tracker_{store_, context.now.wall, *this},
       socket_{context.gateway_addresses},
       client_{{.username = credentials.username,
                .password = credentials.password,
@@ -27,7 +26,8 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials,
               *this,
               tracker_,
               this},
-      request_handler_{store_, tracker_, client_, context.now.wall, context.currency} {
+      request_handler_{store_,  tracker_,         day_confirmer_,
+                       client_, context.now.wall, context.currency} {
   if (const auto& cursor = store_.get_execution_cursor()) {
     client_.set_execution_cursor(0, *cursor);
   } else {
@@ -63,6 +63,7 @@ void Session::poll_gateway() {
 
 void Session::process_slice() {
   tracker_.process_slice();
+  day_confirmer_.on_tracker_slice();
   request_handler_.process_deferred_requests();
   if (store_.may_have_expired_rows()) {
     store_.delete_expired_rows();

@@ -13,7 +13,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Of the OUCH session.
   enum class State : std::uint8_t { kAuthenticating, kAuthenticated, kClosed };
 
-  Session(AdapterContext& context, const LogonCredentials& credentials, WallTime connect_time);
+  Session(AdapterContext& context, const LogonCredentials& credentials);
 
   /// Answers `logon`. Call once, if `is_authenticated` and no other Session of this login has an
   /// engine. Appends FIX output to `output`.
@@ -44,7 +44,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
     request_handler_.on_connection_end();
     client_.restrict_logins(epoch_);
   }
-  void set_clock_offset(Duration offset) { request_handler_.set_clock_offset(offset); }
+  /// See DayConfirmer::on_early_input_end.
+  void on_early_input_end(int first_number) { day_confirmer_.on_early_input_end(first_number); }
   /// Must precede each commit.
   void save_state();
   /// Must directly follow a commit.
@@ -54,7 +55,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   [[nodiscard]] bool is_authenticated() const { return state_ == State::kAuthenticated; }
   [[nodiscard]] bool is_ready() const { return tracker_.is_ready(); }
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
-  [[nodiscard]] WallTime get_day_start_time() const { return store_.get_day_start_time(); }
+  [[nodiscard]] bool needs_test_request() const { return day_confirmer_.needs_test_request(); }
   [[nodiscard]] bool has_pending_work() const {
     return tracker_.has_pending_work() || store_.may_have_expired_rows();
   }
@@ -67,6 +68,11 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
  private:
   void on_fix_request(const Message& request, WallTime arrival_time) override;
+  void on_fix_logon(const Logon& logon) override { day_confirmer_.on_logon(logon.is_reset); }
+  void on_test_request_sent() override { day_confirmer_.on_test_request_sent(); }
+  void on_test_request_answered(int answer_number) override {
+    day_confirmer_.on_test_request_answered(answer_number);
+  }
 
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.
@@ -87,6 +93,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   AdapterContext& context_;
   LoginStore store_;
   OrderTracker tracker_;
+  DayConfirmer day_confirmer_{store_, tracker_};
   ClientSocket socket_;
   ClientSession client_;
   RequestHandler request_handler_;

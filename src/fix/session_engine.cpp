@@ -210,7 +210,8 @@ void SessionEngine::on_request(const Message& request, const InboundMessage& inp
                            type == kOrderCancelReplaceRequest || type == kOrderStatusRequest;
   if (names_order ? request.contains(Tag::kSymbol) : type == kOrderMassCancelRequest) {
     context_.request_count.add();
-    return listener_.on_fix_request(request, input.arrival_time);
+    const Duration max_wait_duration = context_.now.monotonic - input.min_receive_time;
+    return listener_.on_fix_request(request, context_.now.wall - max_wait_duration);
   }
   Message reject = make_reject(
       kBusinessMessageReject, request,

@@ -16,7 +16,8 @@ class SessionListener {
   /// Precedes the answer to each Logon, also to a reset within the session.
   virtual void on_fix_logon(const Logon& /*logon*/) {}
   /// Receives each request once, in sequence. It is valid by the FIX 4.4 dictionary and has a
-  /// supported type. Unless it is a mass cancel, it has Symbol.
+  /// supported type. Unless it is a mass cancel, it has Symbol. It arrived at or after
+  /// `arrival_time`.
   virtual void on_fix_request(const Message& request, WallTime arrival_time) = 0;
   /// A TestRequest has been sent. It replaces any earlier one that is unanswered.
   virtual void on_test_request_sent() {}
@@ -69,7 +70,6 @@ class SessionEngine {
 
   /// See MessageSender::send_report.
   void send_report(const Message& report);
-  void send_session_message(Message message) { sender_.send_session_message(std::move(message)); }
   [[nodiscard]] const MessageSender& get_sender() const { return sender_; }
   /// Does a bounded part of a resend, of the queued reports, and of the deletion of old messages.
   void process_slice();

@@ -3,11 +3,11 @@
 import contextlib
 import shutil
 import sqlite3
-import time
 
 import pytest
 
-from support.fix import Adapter, format_time, log_on, make_order, make_status_request, roll_day
+from support.fix import (Adapter, log_on, make_order, make_status_request, roll_day,
+                         wait_for_next_second)
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import wait_until
@@ -114,8 +114,7 @@ def test_stored_order_does_not_get_an_execution_of_the_next_day(fix_adapter):
 def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_restarted):
     cluster = fix_adapter.cluster
     roll_day(cluster, open_session(cluster, 2))
-    time.sleep(1)  # FIX times are compared by the second.
-    sending_time = format_time()
+    sending_time = wait_for_next_second()
     buyer = open_session(cluster)
     buyer.next_order_id = 4
     buyer.enter_order(20)  # The stored buy "second".

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import sqlite3
+import tempfile
 import threading
 import time
 
@@ -710,6 +711,14 @@ def test_only_another_client_makes_an_execution_ambiguous(fix_adapter, tmp_path,
         connection.expect_message(ExecType="F", ClOrdID="a", CumQty=10)
 
 
+def read_stored_epoch(fix_adapter):
+    """Reads a copy of the database, which the adapter has locked."""
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copytree(fix_adapter.state_directory, directory, dirs_exist_ok=True)
+        with contextlib.closing(sqlite3.connect(f"{directory}/fix.sqlite")) as database:
+            return database.execute("SELECT exclusive_epoch FROM logins").fetchone()[0]
+
+
 @pytest.mark.parametrize("is_reinstated", [False, True])
 def test_unanswered_order_gets_its_execution_from_before_an_ouch_login(fix_adapter, is_reinstated):
     cluster = fix_adapter.cluster
@@ -718,14 +727,13 @@ def test_unanswered_order_gets_its_execution_from_before_an_ouch_login(fix_adapt
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     if is_reinstated:  # The session then has a later epoch than its end marker.
+        first_epoch = read_stored_epoch(fix_adapter)
         connection.enter_order("killed", Price=99)
         RiskDesk(cluster).apply_action("account kill 1")
         RiskDesk(cluster).apply_action("account reinstate 1")
         connection.expect_message(ExecType=4, ClOrdID="killed")
-        connection.enter_order("first", Price=99)
-        time.sleep(0.2)  # The adapter's query of the epoch is then due,
-        for client_order_id in ["second", "third"]:  # and is answered before these.
-            connection.enter_order(client_order_id, Price=99)
+        connection.enter_order("first", Price=99)  # The adapter then queries the epoch.
+        wait_until(lambda: read_stored_epoch(fix_adapter) > first_epoch)
     log_out_unanswered(fix_adapter, connection, make_order("a"))
     seller.expect_report(Executed, quantity=10)
     wait_until(lambda: RiskDesk(cluster).fetch_json("account show 1")["filled"] != "0.0000")

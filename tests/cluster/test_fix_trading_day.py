@@ -4,18 +4,17 @@ import contextlib
 import datetime
 import itertools
 import shutil
-import signal
 import socket
 import sqlite3
 import time
 
 import pytest
 
-from kestrel_client import SystemEvent, parse_price
+from kestrel_client import parse_price
 from support.cluster import kill_nodes
 from support.fix import (Adapter, RawConnection, check_fields, format_time, log_on, make_cancel,
                          make_mass_cancel, make_order, make_status_request, pause_adapter, roll_day,
-                         sell_single_shares)
+                         sell_single_shares, wait_for_next_second)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.waiting import wait_for_value, wait_until
@@ -60,64 +59,52 @@ def start_generation(cluster):
 RESTART_FUNCTIONS = [restart_gateways, restart_cluster, start_generation]
 
 
-def wait_for_next_second():
-    """Return a FIX time after all earlier events. Stale requests are compared by the second."""
-    time.sleep(1)
-    return format_time()
-
-
 def format_precise_time(offset_seconds):
     value = datetime.datetime.fromtimestamp(time.time() + offset_seconds, datetime.timezone.utc)
     return value.strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
-
-
-def wait_for_open_market(connection, allowed_reasons=("market_closed",)):
-    """Wait until the adapter has read the start of day, which it reports by no message."""
-    def try_order():
-        client_order_id = f"probe{connection.next_number}"
-        connection.send_message(make_order(client_order_id))
-        report = connection.skip_to_message(ClOrdID=client_order_id)
-        assert report["ExecType"] == "0" or report["Text"].startswith(allowed_reasons), report
-        return report["ExecType"] == "0"
-
-    wait_until(try_order)
 
 
 def add_sending_time(fields, clock_offset):
     return fields | dict(SendingTime=format_precise_time(clock_offset))
 
 
-def answer_test_request(connection, request, clock_offset):
-    connection.send_message(
-        add_sending_time(dict(MsgType=0, TestReqID=request["TestReqID"]), clock_offset))
+def expect_test_request(connection):
+    """Return the next TestRequest, unanswered. Skips the reports before it."""
+    connection.is_answering = False
+    return connection.skip_to_message(MsgType=1)
 
 
-def receive_report(connection, clock_offset):
-    """Return the next ExecutionReport, and answer each TestRequest before it."""
-    while (message := connection.receive_message())["MsgType"] != "8":
-        if message["MsgType"] == "1":
-            answer_test_request(connection, message, clock_offset)
-    return message
+def log_on_before_roll(fix_adapter):
+    """Return a connection on which only the next close causes a TestRequest.
 
-
-def log_on_with_clock_offset(fix_adapter, clock_offset, login=1):
-    connection = RawConnection(fix_adapter, login=login)
-    connection.send_logon(**add_sending_time({}, clock_offset))
-    connection.send_message(add_sending_time(make_status_request("unused"), clock_offset))
-    assert receive_report(connection, clock_offset)["ExecType"] == "I"
+    Its rejected order "marker" serves `wait_for_next_day`.
+    """
+    connection = log_on(fix_adapter)
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.send_message(make_order("marker", OrdType=1))
+    connection.answer_test_request(expect_test_request(connection))
     return connection
 
 
-def wait_for_accepted_order(connection, clock_offset):
-    """Unlike wait_for_open_market, answer each TestRequest."""
-    def try_order():
-        connection.send_message(
-            add_sending_time(make_order(f"order{connection.next_number}"), clock_offset))
-        report = receive_report(connection, clock_offset)
-        assert report["ExecType"] == "0" or report["Text"] == "market_closed", report
-        return report["ExecType"] == "0"
+def wait_for_next_day(connection):
+    """Wait until the adapter has read the start of day, which it reports by no message."""
+    def is_marker_unknown():
+        connection.send_message(make_status_request("marker"))
+        return connection.skip_to_message(ExecType="I")["OrdRejReason"] == "5"
 
-    wait_until(try_order)
+    wait_until(is_marker_unknown)
+
+
+def send_order(connection, client_order_id, clock_offset=0):
+    """Return the order's first report."""
+    connection.send_message(add_sending_time(make_order(client_order_id), clock_offset))
+    return connection.skip_to_message(ClOrdID=client_order_id)
+
+
+def wait_for_accepted_order(connection):
+    """Orders are refused until the connection has read and answered the day's TestRequest."""
+    connection.is_answering = True
+    wait_until(lambda: send_order(connection, f"probe{connection.next_number}")["ExecType"] == "0")
 
 
 def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
@@ -165,90 +152,33 @@ def test_stored_client_order_id_gets_no_answer_while_the_day_is_unknown(fix_adap
         connection.expect_message(MsgType="j", BusinessRejectRefID="a", BusinessRejectReason=4)
 
 
-@pytest.mark.parametrize("clock_offset", [0, 60])
-def test_order_sent_to_a_paused_adapter_does_not_enter_the_next_day(fix_adapter, cluster,
-                                                                    clock_offset):
-    def send_order(client_order_id):
-        connection.send_message(make_order(client_order_id, SendingTime=format_time(clock_offset)))
-
-    connection = log_on(fix_adapter)
-    connection.wait_until_recovered()
-    send_order("a")
-    connection.expect_message(ExecType=0)
-    with pause_adapter(fix_adapter):
-        send_order("before_roll")
-        time.sleep(2)  # Above kMinPause.
-        roll_day(cluster, open_session(cluster, 2))
-    assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
-    send_order("after_roll")
-    assert connection.skip_to_message(ClOrdID="after_roll")["ExecType"] == "0"
-
-
-def test_pause_before_a_roll_does_not_make_a_later_order_stale(fix_adapter, cluster):
-    observer = open_session(cluster, 2)
-    connection = log_on(fix_adapter)
-    connection.wait_until_recovered()
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    time.sleep(1.2)  # Above kMinPause.
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    for request_id in ["first", "second"]:  # The second round has detected the pause.
-        connection.send_message(dict(MsgType=1, TestReqID=request_id))
-        connection.skip_to_message(TestReqID=request_id)
-    roll_day(cluster, observer)
-    wait_for_open_market(connection)
-    connection.send_message(make_order("a", SendingTime=format_time(-30)))
-    assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "0"
-
-
-@pytest.mark.parametrize("clock_offset, has_later_order",
-                         [(0, False), (-60, True), (0, True), (60, True)])
-@pytest.mark.parametrize("variant", ["connect_during_pause", "logon_during_pause", "short_pause"])
+@pytest.mark.parametrize("clock_offset", [-100, 0, 100])
+@pytest.mark.parametrize("variant", ["connect_during_pause", "logon_during_pause", "logged_on"])
 def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter, cluster, variant,
-                                                                    clock_offset, has_later_order):
-    def send_order(client_order_id):
-        connection.send_message(
-            make_order(client_order_id, SendingTime=format_precise_time(clock_offset)))
-
+                                                                    clock_offset):
     observer = open_session(cluster, 2)
-    if variant != "connect_during_pause":
+    if variant == "logged_on":
+        connection = log_on_before_roll(fix_adapter)
+    elif variant == "logon_during_pause":
         connection = RawConnection(fix_adapter)
         wait_for_value(lambda: fix_adapter.fetch_metric("tcp_connections"), 1)
-    if variant == "short_pause":
-        connection.send_logon(SendingTime=format_precise_time(clock_offset))
-        connection.expect_message(MsgType="A")
-        connection.wait_until_recovered(SendingTime=format_precise_time(clock_offset))
     with pause_adapter(fix_adapter):
         if variant == "connect_during_pause":
             connection = RawConnection(fix_adapter)
         connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if variant != "short_pause":
+        if variant != "logged_on":
             connection.send_logon(SendingTime=format_precise_time(clock_offset))
-        send_order("before_roll")
-        first_send_time = time.monotonic()
-        if variant != "short_pause" and not has_later_order:
-            time.sleep(2)  # Above kMinPause.
-        RiskDesk(cluster).run_command("day end --day-number 1")
-        observer.expect_report(SystemEvent, code="E")
-        max_send_seconds = time.monotonic() - first_send_time
-        RiskDesk(cluster).run_command("day start --day-number 2")
-        observer.expect_report(SystemEvent, code="S")
-        if has_later_order:
-            time.sleep(0.003)  # SendingTime dates a request up to 2 ms too early.
-            second_send_time = time.monotonic()
-            send_order("after_roll")  # The kernel gives both orders this one's timestamp.
-            if time.monotonic() - second_send_time >= max_send_seconds:
-                pytest.skip("the host was so slow that SendingTime hides the orders' interval")
-    connection.is_answering = False  # An answer would lack the clock offset.
+        connection.send_message(add_sending_time(make_order("before_roll"), clock_offset))
+        roll_day(cluster, observer)
+    connection.is_answering = True
     assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
-    if has_later_order:
-        # The adapter may forward it before it has read the start of day.
-        report = connection.skip_to_message(ClOrdID="after_roll")
-        assert report["ExecType"] == "0" or report["Text"] == "market_closed"
+    wait_for_accepted_order(connection)
 
 
 def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
+    desk = RiskDesk(cluster)
     order_count = 2000
     with pause_adapter(fix_adapter):
         for gateway in cluster.gateways:
@@ -256,150 +186,143 @@ def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_ada
         connection.socket.sendall(b"".join(
             connection.encode_message(make_order(f"buy{index}", OrderQty=1))
             for index in range(order_count)))
-        time.sleep(2)  # SendingTime has whole seconds.
-        RiskDesk(cluster).run_command("day end --day-number 1")
-        RiskDesk(cluster).run_command("day start --day-number 2")
+        for verb in ["end", "start"]:
+            desk.run_command(desk.format_day_command(verb))
     for gateway in cluster.gateways:
         gateway.resume()
     for _ in range(order_count):
         assert connection.skip_to_message(MsgType=8)["ExecType"] == "8"
-    wait_for_open_market(connection, allowed_reasons="")  # The gateway may still be catching up.
+    wait_for_accepted_order(connection)
 
 
-@pytest.mark.parametrize("clock_offset", [-30, 0, 30])
-def test_order_that_waits_in_the_network_does_not_enter_the_next_day(fix_adapter, cluster,
-                                                                     clock_offset):
-    def encode_message(fields):
-        return connection.encode_message(
-            fields | dict(SendingTime=format_precise_time(clock_offset)))
+@pytest.mark.parametrize("first_offset, second_offset", [(0, 0), (100, -100), (-100, 100)])
+def test_only_the_heartbeat_separates_the_orders_of_two_days(fix_adapter, cluster, first_offset,
+                                                             second_offset):
+    """To the adapter, the first order may have waited in the network since before the close."""
+    connection = log_on_before_roll(fix_adapter)
+    RiskDesk(cluster).end_day()
+    test_request = expect_test_request(connection)
+    RiskDesk(cluster).start_day()
+    wait_for_next_day(connection)
+    check_fields(send_order(connection, "a", first_offset), dict(ExecType=8, OrdRejReason=8))
+    connection.send_message(make_mass_cancel("m"))
+    connection.expect_message(MsgType="r", MassCancelResponse=0)
+    connection.answer_test_request(test_request)
+    check_fields(send_order(connection, "a", second_offset), dict(ExecType=0))
 
-    connection = RawConnection(fix_adapter).send_logon(
-        SendingTime=format_precise_time(clock_offset))
-    start_time = time.monotonic()
-    connection.socket.sendall(encode_message(make_order("a")))
-    connection.skip_to_message(ExecType=0)
-    delayed_data = encode_message(make_order("before_roll"))
-    time.sleep(time.monotonic() - start_time)  # The delay of "a" counts as clock offset.
+
+def test_answer_to_a_test_request_from_before_the_close_confirms_no_later_day(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.send_message(make_order("marker", OrdType=1))
+    old_request = expect_test_request(connection)
     roll_day(cluster, open_session(cluster, 2))
-    connection.expect_message(ExecType="C")
-    time.sleep(0.2)  # Until the adapter has read the start of day, the gateway rejects any order.
-    connection.socket.sendall(delayed_data)
-    if (message := connection.receive_message())["MsgType"] == "1":
-        message = connection.receive_message()
-    check_fields(message, dict(MsgType=8, ExecType=8, ClOrdID="before_roll"))
+    wait_for_next_day(connection)
+    connection.answer_test_request(old_request)
+    connection.send_message(make_order("a"))
+    messages = {message["MsgType"]: message
+                for message in (connection.receive_message() for _ in range(2))}
+    check_fields(messages["8"], dict(OrdRejReason=8))
+    connection.answer_test_request(messages["1"])
+    connection.enter_order("a")
 
 
-ORDER_AGE_SECONDS = 1  # Of a delayed order at the day roll.
+def test_close_that_the_client_has_confirmed_causes_no_refusal_at_the_open(fix_adapter, cluster):
+    connection = log_on_before_roll(fix_adapter)
+    RiskDesk(cluster).end_day()
+    connection.answer_test_request(expect_test_request(connection))
+    check_fields(send_order(connection, "closed"), dict(OrdRejReason=2))
+    with pause_adapter(fix_adapter):
+        RiskDesk(cluster).start_day()
+        open_session(cluster, 2).enter_order(10, side="S")
+        connection.send_message(make_order("a"))
+    check_fields(connection.skip_to_message(ClOrdID="a"), dict(ExecType=0))
+    check_fields(connection.skip_to_message(ClOrdID="a"), dict(ExecType="F"))
+    connection.send_message(make_order("a"))
+    connection.skip_to_message(ClOrdID="a", OrdRejReason=6)
 
 
-def expect_stale_order(delay_order, clock_offset):
-    """`delay_order(login)` rolls the day, and returns a connection and its delayed data.
-
-    The delay of the answer to a TestRequest counts as clock offset. So a trial is repeated with
-    another login if the order enters and that delay may have reached ORDER_AGE_SECONDS.
-    """
-    logins = itertools.count(3)
-
-    def run_trial():
-        connection, delayed_data = delay_order(next(logins))
-        start_time = time.monotonic()
-        connection.socket.sendall(delayed_data)
-        answer_delay = 0  # Without a TestRequest, the trial is not repeated.
-        while (report := connection.receive_message())["MsgType"] != "8":
-            if report["MsgType"] == "1":
-                answer_test_request(connection, report, clock_offset)
-                answer_delay = time.monotonic() - start_time
-        if report["ExecType"] == "0" and answer_delay >= ORDER_AGE_SECONDS:
-            return False
-        check_fields(report, dict(ClOrdID="before_roll", OrdRejReason=8))
-        wait_for_accepted_order(connection, clock_offset)
-        return True
-
-    wait_until(run_trial)
+def test_order_enters_while_the_start_of_day_waits_for_an_expiry(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("expiring", Symbol=SYMBOLS[1])
+    connection.answer_test_request(expect_test_request(connection))
+    sources = [node.name for node in cluster.get_nodes("engine-1")]
+    cluster.gateways[0].set_fault_rules({"sources": sources, "drop": 1})
+    RiskDesk(cluster).end_day()
+    connection.answer_test_request(expect_test_request(connection))
+    connection.is_answering = True
+    RiskDesk(cluster).start_day()
+    connection.send_message(make_order("a"))
+    wait_for_value(lambda: fix_adapter.fetch_metric("fix_requests_total"), 2)
+    cluster.gateways[0].set_fault_rules()
+    connection.expect_message(ExecType="C", ClOrdID="expiring")
+    check_fields(connection.skip_to_message(ClOrdID="a"), dict(ExecType=0))
+    connection.log_out()
+    open_session(cluster, 2).execute_order(10, side="S")
+    log_on(fix_adapter, connection.next_number).expect_message(ExecType="F", ClOrdID="a")
 
 
-@pytest.mark.parametrize("step_seconds", [3, 30])  # Below and above the delay.
-def test_forward_clock_step_does_not_hide_a_wait_in_the_network(fix_adapter, cluster, step_seconds):
-    observer = open_session(cluster, 2)
-
-    def delay_order(login):
-        connection = log_on_with_clock_offset(fix_adapter, -step_seconds, login)
-        delayed_data = connection.encode_message(add_sending_time(make_order("before_roll"), 0))
-        time.sleep(ORDER_AGE_SECONDS)
-        roll_day(cluster, observer)
-        time.sleep(3)
-        return connection, delayed_data
-
-    expect_stale_order(delay_order, 0)
-
-
-@pytest.mark.parametrize("clock_offset", [-30, 0, 30])
+@pytest.mark.parametrize("clock_offset", [-100, 0, 100])
 def test_order_that_waits_with_its_logon_does_not_enter_the_next_day(fix_adapter, cluster,
                                                                      clock_offset):
-    def delay_order(login):
-        encoder = RawConnection(fix_adapter, login=login)
-        logon = dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=encoder.username,
-                     Password=encoder.password)
-        delayed_data = b"".join(encoder.encode_message(add_sending_time(fields, clock_offset))
-                                for fields in [logon, make_order("before_roll")])
-        time.sleep(ORDER_AGE_SECONDS)
-        roll_day(cluster, open_session(cluster, 2))
-        # As a tunnel that resumes.
-        return RawConnection(fix_adapter, encoder.next_number, login), delayed_data
-
-    expect_stale_order(delay_order, clock_offset)
-
-
-@pytest.mark.parametrize("clock_offset", [-30, 30])
-def test_clock_offset_does_not_make_an_order_behind_the_logon_stale(fix_adapter, cluster,
-                                                                    clock_offset):
+    encoder = RawConnection(fix_adapter)
+    logon = dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=encoder.username,
+                 Password=encoder.password)
+    delayed_data = b"".join(encoder.encode_message(add_sending_time(fields, clock_offset))
+                            for fields in [logon, make_order("a")])
     roll_day(cluster, open_session(cluster, 2))
-    connection = RawConnection(fix_adapter).send_logon(**add_sending_time({}, clock_offset))
-    wait_for_accepted_order(connection, clock_offset)
+    connection = RawConnection(fix_adapter, encoder.next_number)
+    connection.is_answering = False
+    connection.socket.sendall(delayed_data)  # As a tunnel that resumes.
+    connection.expect_message(MsgType="A")
+    check_fields(connection.skip_to_message(ClOrdID="a"), dict(OrdRejReason=8))
+    check_fields(send_order(connection, "a", clock_offset), dict(ExecType=0))
 
 
-def test_clock_that_was_set_back_does_not_make_the_next_day_stale(fix_adapter, cluster):
-    step_seconds = 5
-    observer = open_session(cluster, 2)
-    connection = log_on_with_clock_offset(fix_adapter, 0)
-    time.sleep(step_seconds)  # SendingTime does not decrease, so the step looks like a delay.
-    connection.send_message(add_sending_time(dict(MsgType=0), -step_seconds))
-    roll_day(cluster, observer)
-    answer_test_request(connection, connection.skip_to_message(MsgType=1), -step_seconds)
-    wait_for_accepted_order(connection, -step_seconds)
+def test_quickfix_initiator_trades_across_a_roll(fix_adapter, cluster):
+    initiator = fix_adapter.start_initiator().wait_for_logon()
+    initiator.enter_order("a")
+    RiskDesk(cluster).end_day()
+    initiator.expect_message(ExecType="C", ClOrdID="a")
+    for index in range(3):  # The round trips put the Heartbeat before the next order.
+        initiator.send_order(f"closed{index}")
+        initiator.expect_message(ExecType=8, Text="market_closed")
+    RiskDesk(cluster).start_day()
+    open_session(cluster, 2).enter_order(1, side="S", price=parse_price("101"))
+    initiator.enter_order("b")
+    initiator.log_out()
+    roll_day(cluster, open_session(cluster, 3))
+    initiator = fix_adapter.start_initiator().wait_for_logon()
+    initiator.send_order("c")
+    initiator.expect_message(ExecType="C", ClOrdID="b")
+    initiator.expect_message(ExecType=0, ClOrdID="c")
 
 
-def test_backlog_with_whole_seconds_does_not_make_the_next_day_stale(fix_adapter, cluster):
-    observer = open_session(cluster, 2)
-    connection = log_on(fix_adapter)
-    connection.wait_until_recovered()
-    with pause_adapter(fix_adapter):
-        connection.socket.sendall(
-            b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(300)))
-        time.sleep(0.2)  # Above kMinBacklogAge.
-    roll_day(cluster, observer)
-    request = connection.skip_to_message(MsgType=1)
-    connection.send_message(dict(MsgType=0, TestReqID=request["TestReqID"]))
-    wait_for_open_market(connection)
-
-
-def test_backlog_since_the_logon_does_not_make_the_next_day_stale(fix_adapter, cluster):
-    def try_order():
-        client_order_id = f"order{connection.next_number}"
-        connection.socket.sendall(encode_backlog()
-                                  + connection.encode_message(make_order(client_order_id)))
-        return connection.skip_to_message(ClOrdID=client_order_id)["ExecType"] == "0"
-
-    def encode_backlog():
-        return b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(300))
-
-    with pause_adapter(fix_adapter):  # The first read fills the buffer.
-        connection = RawConnection(fix_adapter)
-        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection.send_logon().socket.sendall(encode_backlog())
-    wait_until(try_order)
+@pytest.mark.parametrize("is_day_confirmed", [False, True])
+def test_resent_order_from_shortly_after_the_open_needs_a_confirmed_day(fix_adapter, cluster,
+                                                                        is_day_confirmed):
+    """The initiator sends the order while the adapter is down, and resends it after its Logon."""
+    initiator = fix_adapter.start_initiator().wait_for_logon()
+    initiator.enter_order("a")
+    if not is_day_confirmed:
+        fix_adapter.stop_process()
     roll_day(cluster, open_session(cluster, 2))
-    wait_until(try_order)
+    if is_day_confirmed:
+        def try_order():
+            initiator.send_order(client_order_id := f"probe{next(numbers)}", TimeInForce=3)
+            while (report := initiator.receive_message())["ClOrdID"] != client_order_id:
+                pass
+            return report["ExecType"] == "0"
+
+        numbers = itertools.count()
+        wait_until(try_order)
+        fix_adapter.stop_process()
+    wait_until(lambda: initiator.event_counts["logout"] > 0)
+    wait_for_next_second()
+    initiator.send_order("resent")
+    fix_adapter.start_process()
+    while (report := initiator.receive_message())["ClOrdID"] != "resent":
+        pass
+    check_fields(report, dict(ExecType=0) if is_day_confirmed else dict(OrdRejReason=8))
 
 
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):
@@ -433,7 +356,7 @@ def test_stale_resend_uses_no_client_order_id_after_an_ouch_order(fix_adapter, c
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     connection.log_out()
-    first_time = format_time(-1)
+    first_time = format_time(-3)  # Both this and the resend's SendingTime are truncated.
     roll_day(cluster, open_session(cluster, 2))
     if restart:
         restart(cluster)
@@ -450,11 +373,10 @@ def test_late_reports_of_the_previous_day_use_no_client_order_id_of_today(fix_ad
     connection.wait_until_recovered()
     sources = [node.name for node in cluster.get_nodes("engine-1")]
     cluster.gateways[0].set_fault_rules({"sources": sources, "delay_ms": 1500})
-    for client_order_id in "ab":
+    for order_count, client_order_id in enumerate("ab", 1):  # Each has its own late report.
         connection.send_message(make_order(client_order_id, Symbol=SYMBOLS[1]))
-        time.sleep(0.2)  # Separates their reports.
-    if max(cluster.fetch_metrics("engine-1", "engine_open_orders")) < 2:
-        pytest.skip("the host was so slow that an order missed the engine")
+        wait_for_value(lambda: max(cluster.fetch_metrics("engine-1", "engine_open_orders")),
+                       order_count)
     roll_day(cluster, open_session(cluster, 2, gateway_index=1))
     connection.skip_to_message(ExecType="C", ClOrdID="b")
     cluster.gateways[0].set_fault_rules()
@@ -628,8 +550,10 @@ def test_requests_resent_from_before_a_roll_are_rejected(fix_adapter, cluster):
     connection.log_out()
     old_time = format_time(-1)
     roll_day(cluster, open_session(cluster, 2))
+    connection = log_on(fix_adapter, connection.next_number)  # Its answer confirms the day.
+    connection.wait_until_recovered()
+    connection.log_out()
     new_time = wait_for_next_second()
-    wait_for_next_second()
     number = connection.next_number
     connection = log_on(fix_adapter, number + 4)
     connection.expect_message(MsgType=2)
@@ -649,14 +573,14 @@ def test_requests_resent_from_before_a_roll_are_rejected(fix_adapter, cluster):
 @pytest.mark.parametrize("clock_offset", [-30, 30])
 def test_clock_offset_has_no_effect_on_the_day_of_a_resend(fix_adapter, cluster, clock_offset):
     def resend_order(client_order_id, flag, fields):
-        connection.send_message(
-            add_sending_time({flag: "Y"}, clock_offset) | fields | make_order(client_order_id))
-        return check_fields(receive_report(connection, clock_offset), dict(ClOrdID=client_order_id))
+        header = add_sending_time({flag: "Y"}, clock_offset) | fields
+        connection.send_message(header | make_order(client_order_id, **fields))
+        return connection.skip_to_message(ClOrdID=client_order_id)
 
-    connection = log_on_with_clock_offset(fix_adapter, clock_offset)
-    old_time = format_precise_time(clock_offset - 2)  # Resends are compared by the second.
+    old_time = format_precise_time(clock_offset - 1)
     roll_day(cluster, open_session(cluster, 2))
-    wait_for_accepted_order(connection, clock_offset)
+    connection = log_on(fix_adapter)
+    wait_for_next_second()
     new_time = format_precise_time(clock_offset)
     for flag, time_field in [("PossDupFlag", "OrigSendingTime"), ("PossResend", "TransactTime")]:
         check_fields(resend_order(f"old{flag}", flag, {time_field: old_time}), dict(OrdRejReason=8))

@@ -241,29 +241,13 @@ bool may_reduce_orders(const std::string& text) {
          find_message_type(text) == message_type::kOrderCancelReplaceRequest;
 }
 
-bool is_day_bound_request(const std::string& text) {
-  const std::string type = find_message_type(text);
-  return type == message_type::kNewOrderSingle ||
-         type == message_type::kOrderCancelReplaceRequest ||
-         type == message_type::kOrderMassCancelRequest;
-}
-
-SendingTime find_sending_time(const std::string& text) {
-  const std::string prefix = kDelimiter + std::string{"52="};
-  const std::size_t field_offset = text.find(prefix);
-  if (field_offset == std::string::npos) {
-    return {};
-  }
-  const std::size_t offset = field_offset + prefix.size();
-  const std::string value = text.substr(offset, text.find(kDelimiter, offset) - offset);
+std::chrono::system_clock::time_point parse_timestamp(const std::string& text) {
+  constexpr time_t kMaxSeconds = 7'258'118'399;  // Differences in nanoseconds must not overflow.
   try {
-    const FIX::UtcTimeStamp timestamp = FIX::UtcTimeStampConvertor::convert(value);
-    if (timestamp.getYear() < 2000 || timestamp.getYear() > 2099) {
-      return {};  // Arithmetic in nanoseconds could overflow.
-    }
-    return {std::chrono::system_clock::from_time_t(timestamp.getTimeT()) +
-                std::chrono::milliseconds{timestamp.getMillisecond()},
-            std::chrono::milliseconds{value.find('.') == std::string::npos ? 1000 : 1}};
+    const FIX::UtcTimeStamp timestamp = FIX::UtcTimeStampConvertor::convert(text);
+    return std::chrono::system_clock::from_time_t(
+               std::max<time_t>(0, std::min(timestamp.getTimeT(), kMaxSeconds))) +
+           std::chrono::milliseconds{timestamp.getMillisecond()};
   } catch (const FIX::FieldConvertError&) {
     return {};
   }

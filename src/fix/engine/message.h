@@ -127,25 +127,14 @@ struct InboundMessage {
   std::string text;
   bool is_truncated = false;  // It exceeds kMaxMessageSize, and `text` is only its start.
   bool is_answered = false;   // It is a TestRequest that was answered while it was held.
-  std::chrono::system_clock::time_point arrival_time;  // See ArrivalEstimator.
-  // Replaces arrival_time as a lower bound if the client's clock offset is uncertain.
-  std::chrono::system_clock::time_point min_sending_time =
-      std::chrono::system_clock::time_point::max();
   // It reached the socket between these times.
   std::chrono::steady_clock::time_point min_receive_time;
   std::chrono::steady_clock::time_point read_time;
 };
 
-/// A message was sent less than `resolution` after `time`, by its client's clock.
-struct SendingTime {
-  std::chrono::system_clock::time_point time;
-  std::chrono::milliseconds resolution{};
-
-  bool is_valid() const { return resolution.count() != 0; }
-};
-
-/// The result is not valid if the field is missing, malformed, or outside the years 2000 to 2099.
-SendingTime find_sending_time(const std::string& text);
+/// Takes a UTCTimestamp, and limits its year to the range from 1970 to 2199. Returns the start of
+/// that range if `text` is malformed.
+std::chrono::system_clock::time_point parse_timestamp(const std::string& text);
 
 /// Values of SessionRejectReason (373).
 enum class SessionRejectCode : int {
@@ -194,9 +183,6 @@ bool is_session_message(const std::string& text);
 bool is_cancel_message(const std::string& text);
 /// Also true for a replace: only the stored order shows whether that is a size reduction.
 bool may_reduce_orders(const std::string& text);
-
-/// Returns whether `text` is an order, a replace or a mass cancel, which a day roll makes stale.
-bool is_day_bound_request(const std::string& text);
 
 /// Returns whether `tag` belongs to neither the standard header nor the trailer.
 bool is_body_field(Tag tag);

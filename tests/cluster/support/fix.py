@@ -43,7 +43,7 @@ def parse_message(text):
 
 def make_order(client_order_id, **fields):
     return dict(MsgType="D", ClOrdID=client_order_id, Symbol=SYMBOLS[0], Side=1, OrdType=2,
-                OrderQty=10, Price=100) | fields
+                OrderQty=10, Price=100, TransactTime=format_time()) | fields
 
 
 def make_cancel(client_order_id, original_id, **fields):
@@ -52,7 +52,8 @@ def make_cancel(client_order_id, original_id, **fields):
 
 
 def make_mass_cancel(client_order_id):
-    return dict(MsgType="q", ClOrdID=client_order_id, MassCancelRequestType=7)
+    return dict(MsgType="q", ClOrdID=client_order_id, MassCancelRequestType=7,
+                TransactTime=format_time())
 
 
 def make_status_request(client_order_id, **fields):
@@ -61,6 +62,13 @@ def make_status_request(client_order_id, **fields):
 
 def format_time(offset_seconds=0):
     return time.strftime("%Y%m%d-%H:%M:%S", time.gmtime(time.time() + offset_seconds))
+
+
+def wait_for_next_second():
+    """Return the current FIX time, once its whole seconds place it clearly after this call."""
+    min_time = format_time(1.5)
+    wait_until(lambda: format_time() >= min_time)
+    return format_time()
 
 
 def check_fields(message, expected_fields):

@@ -303,25 +303,6 @@ TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayBelongsToTheNewDay) {
   EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10"));
 }
 
-TEST_F(OrderTrackerTest, DayStartMayBeWithheldUntilShortlyAfterTheLastExpiry) {
-  tracker_.on_accepted({.order_id = OrderId{1}});
-  tracker_.on_system_event({.code = ouch::EventCode::kEndOfDay});
-  collect_output();
-  now_ += 1s;
-  EXPECT_TRUE(tracker_.may_have_withheld_day_start());
-  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 10, .reason = CancelReason::kExpired});
-  collect_output();
-  EXPECT_TRUE(tracker_.may_have_withheld_day_start());
-  now_ += 100ms;
-  EXPECT_FALSE(tracker_.may_have_withheld_day_start());
-}
-
-TEST_F(OrderTrackerTest, UnansweredOrderInAClosedMarketDelaysNoRequest) {
-  tracker_.on_system_event({.code = ouch::EventCode::kEndOfDay});
-  collect_output();
-  EXPECT_FALSE(tracker_.may_have_withheld_day_start());
-}
-
 TEST_F(OrderTrackerTest, DayStartTimeOfAFastGatewayClockIsCorrected) {
   store_.set_trading_day(1, std::nullopt);
   now_ += 9h;

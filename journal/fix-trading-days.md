@@ -1,0 +1,48 @@
+# FIX: the trading day of a request
+
+## Problem
+
+A day order that was sent before a close must not enter the next day, but FIX 4.4 does not name a request's day. An order
+can wait in a tunnel, a socket or a paused adapter for longer than the market is closed. Until 0.3.1 the adapter inferred
+when it was sent, from SendingTime and the kernel's timestamps. Each fix left a remainder or caused a new fault, because a
+delay, a clock offset and a clock step give the same timestamps: [versions-3](bugs/versions-3.md),
+[rolls-3](bugs/rolls-3.md), [backlogs-1](bugs/backlogs-1.md), [backlogs-4](bugs/backlogs-4.md) and
+[forward-clock-step](bugs/forward-clock-step.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Estimate each arrival from SendingTime and the socket (0.3.0) | A forward step hides a wait, and a step back looks like one. With four sessions of whole seconds and 2,400 orders a second, a roll after a pause of 0.4 s had 2,340 to 2,706 false rejects |
+| The same, with a TestRequest only in doubt (0.3.1) | 0 to 72 false rejects there. An old order still entered if the step was within 250 ms of its wait, if its Logon waited too, or if the answer took over 2 s. 308 lines, and two tables in the manual |
+| Require TradeDate | Exact, but the exchange has day numbers and no dates, and stock clients do not send the field. Not built |
+| A TestRequest at the open, refusing all that precedes its answer | No old order enters, but every client loses the day's first round trip. Not built |
+| **A TestRequest at the close, and the Logon answer** | Chosen. No clock is involved for a client that waits for the Logon answer and answers TestRequests |
+
+The last option had been rejected once, because a client that sends before it reads loses its first order of each day,
+and valid orders behind a stall are refused. That weighed a safe refusal against a wrong approval. A FIX engine answers a
+TestRequest by itself, long before the next open.
+
+## Details
+
+- The Logon answer is sent before the end marker has the day, so that a client can cancel while an engine is down. It
+  confirms the marker's day only if the session had one System Event `S` and no failover. An epoch cannot be compared with
+  DayStartSequence instead: it counts per account.
+- A message counts as preceding the Logon answer until the socket is first found empty. That is checked before the answer
+  is written, so a prompt client's order never counts.
+- Without a confirmation, a request is judged by its timestamps, with the permitted clock skew as the margin. Refusing it
+  outright would refuse the first orders of a mid-day logon whose gateway failed. Letting timestamps also override the
+  confirmation of an earlier day would be simpler, but a clock that is over 120 s ahead would then hide a wait.
+- The age test applies to PossDupFlag too, and a resend never gets the next day's number: during the close it passes as a
+  request of the old day, and could otherwise meet the open at the gateway.
+- An order carries its confirmed day as TradingDay. The gateway holds it while it withholds `S`, so the adapter's own wait
+  for the last expiry ([rolls-6](bugs/rolls-6.md)) is deleted too.
+- A restore can repeat a day number, so a confirmation has a generation. A new generation keeps it only for the day that
+  it continues.
+
+## What failed
+
+A `possible_duplicate` frees its ClOrdID if the resend is of an earlier day. With the age test alone, a TransactTime in
+whole seconds made a live order from the day's first second look older than the day, and its next copy was entered.
+`test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost` showed that. Refusing needs "may be older" and freeing
+needs "is certainly older", so the latter has a margin of 1 s.

@@ -1,0 +1,123 @@
+#include "fix/day_confirmer.h"
+
+#include <utility>
+
+#include "fix/logon.h"
+
+namespace kestrel::fix {
+namespace {
+
+/// Returns the time at which `request` was first sent, by the client's clock.
+WallTime find_first_sending_time(const Message& request) {
+  const auto get_time = [&](Tag tag) {
+    return parse_timestamp(get_field(request, tag, request.at(Tag::kSendingTime)));
+  };
+  // With PossResend, OrigSendingTime is that of the application's resend, not of the request.
+  const bool is_duplicate = get_field(request, Tag::kPossDupFlag) == "Y";
+  const WallTime sending_time = get_time(is_duplicate ? Tag::kOrigSendingTime : Tag::kSendingTime);
+  const bool needs_transact_time = get_field(request, Tag::kPossResend) == "Y" ||
+                                   (is_duplicate && !request.contains(Tag::kOrigSendingTime));
+  return needs_transact_time ? std::min(sending_time, get_time(Tag::kTransactTime)) : sending_time;
+}
+
+}  // namespace
+
+bool is_resend(const Message& request) {
+  return get_field(request, Tag::kPossDupFlag) == "Y" ||
+         get_field(request, Tag::kPossResend) == "Y";
+}
+
+bool is_resend_from_before(const Message& request, WallTime arrival_time, WallTime time) {
+  return is_resend(request) && time != WallTime{} &&
+         parse_timestamp(request.at(Tag::kSendingTime)) - find_first_sending_time(request) >
+             arrival_time - time;
+}
+
+void DayConfirmer::on_logon(bool is_reset) {
+  const bool is_within_session = std::exchange(has_logon_, true);
+  if (!is_reset) {
+    return;
+  }
+  DayConfirmation& confirmation = store_.get_day_confirmation();
+  confirmation = {is_within_session ? confirmation.day : TradingDay{}};
+  if (first_number_after_logon_) {
+    first_number_after_logon_ = 0;
+  }
+}
+
+void DayConfirmer::on_early_input_end(int first_number) {
+  first_number_after_logon_ = first_number;
+  apply_logon_answer();
+}
+
+void DayConfirmer::apply_logon_answer() {
+  if (!first_number_after_logon_ || !tracker_.has_reconciled()) {
+    return;
+  }
+  if (const std::optional<TradingDay> day = tracker_.get_login_day()) {
+    if (!is_confirmed(*day)) {
+      store_.get_day_confirmation() = {*day, *first_number_after_logon_};
+    }
+    has_own_confirmation_ = true;
+  }
+  first_number_after_logon_.reset();
+}
+
+void DayConfirmer::on_test_request_sent() {
+  requested_day_ = tracker_.is_current() ? std::optional{get_target_day()} : std::nullopt;
+}
+
+void DayConfirmer::on_test_request_answered(int answer_number) {
+  if (const std::optional<TradingDay> day = std::exchange(requested_day_, std::nullopt)) {
+    if (DayConfirmation& confirmation = store_.get_day_confirmation(); confirmation.day != *day) {
+      confirmation = {*day, answer_number + 1};
+    }
+    has_own_confirmation_ = true;
+  }
+}
+
+bool DayConfirmer::needs_test_request() const {
+  return tracker_.is_current() && store_.get_day_confirmation().day != get_target_day() &&
+         requested_day_ != get_target_day();
+}
+
+std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& request,
+                                                            WallTime arrival_time) const {
+  const TradingDay today{store_.get_trading_day(), store_.get_generation()};
+  const WallTime start_time = store_.get_day_start_time();
+  if (is_resend_from_before(request, arrival_time, start_time)) {
+    return std::nullopt;
+  }
+  const int number = get_number(request, Tag::kMsgSeqNum);
+  if (const DayConfirmation& confirmation = store_.get_day_confirmation();
+      number >= confirmation.first_number) {
+    if (is_confirmed(today)) {
+      // A resend is known to be of the next day only once that has a start time.
+      const bool is_of_next_day = confirmation.day == get_target_day() && !is_resend(request);
+      return is_of_next_day ? confirmation.day.number : today.number;
+    }
+    if (has_own_confirmation_) {
+      return std::nullopt;
+    }
+  }
+  // Until the first recovery ends, a request can only reduce orders. Day 1 has no start time.
+  const bool follows_logon_answer =
+      first_number_after_logon_ && number >= *first_number_after_logon_;
+  if (follows_logon_answer || start_time == WallTime{} ||
+      find_first_sending_time(request) > start_time + kMaxClockSkew) {
+    return today.number;
+  }
+  return std::nullopt;
+}
+
+TradingDay DayConfirmer::get_target_day() const {
+  return {store_.get_trading_day() + (tracker_.is_market_closed() ? 1 : 0),
+          store_.get_generation()};
+}
+
+bool DayConfirmer::is_confirmed(TradingDay day) const {
+  const TradingDay confirmed_day = store_.get_day_confirmation().day;
+  return confirmed_day.generation == day.generation && confirmed_day.number >= day.number;
+}
+
+}  // namespace kestrel::fix

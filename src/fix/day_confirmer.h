@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "fix/order_tracker.h"
+
+namespace kestrel::fix {
+
+/// Returns whether `request` has PossDupFlag or PossResend.
+[[nodiscard]] bool is_resend(const Message& request);
+
+/// Returns whether `request` is a resend that was first sent before `time`. It reached the adapter
+/// at or after `arrival_time`. The offset of the client's clock has no effect.
+[[nodiscard]] bool is_resend_from_before(const Message& request, WallTime arrival_time,
+                                         WallTime time);
+
+/// Finds the trading day for which the client of one connection sent a request. A client sends
+/// what follows the Logon answer, or its answer to a TestRequest, after the adapter sent those. So
+/// each confirms the day that was then open or next to open, whatever the clocks and delays.
+class DayConfirmer {
+ public:
+  DayConfirmer(LoginStore& store, const OrderTracker& tracker) : store_{store}, tracker_{tracker} {}
+
+  /// Takes each Logon, also a reset within the session.
+  void on_logon(bool is_reset);
+  /// No message from the MsgSeqNum `first_number` on has arrived before the first Logon's answer.
+  void on_early_input_end(int first_number);
+  void on_test_request_sent();
+  void on_test_request_answered(int answer_number);
+  /// Must follow each slice of the tracker.
+  void on_tracker_slice() { apply_logon_answer(); }
+
+  [[nodiscard]] bool needs_test_request() const;
+  /// Returns std::nullopt if `request` may be of an earlier day than the stored one. `arrival_time`
+  /// is as in is_resend_from_before.
+  [[nodiscard]] std::optional<std::uint32_t> find_request_day(const Message& request,
+                                                              WallTime arrival_time) const;
+
+ private:
+  void apply_logon_answer();
+  /// Returns the day that is open or next to open. Requires a current tracker.
+  [[nodiscard]] TradingDay get_target_day() const;
+  [[nodiscard]] bool is_confirmed(TradingDay day) const;
+
+  LoginStore& store_;
+  const OrderTracker& tracker_;
+  std::optional<int> first_number_after_logon_;  // Until the answer's day is known.
+  std::optional<TradingDay> requested_day_;      // Of the outstanding TestRequest.
+  bool has_logon_ = false;
+  bool has_own_confirmation_ = false;  // The stored one is not merely of an earlier connection.
+};
+
+}  // namespace kestrel::fix
