@@ -46,6 +46,7 @@ class CheckedGateway final : public Node, private ConnectionTransport {
     exchange_operations();
     return connections_.write(connection_id, bytes);
   }
+  bool has_pending_connections() override { return connections_.has_pending_connections(); }
   bool has_unread_input(ConnectionId connection_id) override {
     return connections_.has_unread_input(connection_id);
   }

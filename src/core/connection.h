@@ -36,10 +36,8 @@ class ConnectionTransport {
   /// Before the first write, returns the time since the client connected, or 0 if that is unknown.
   [[nodiscard]] virtual Duration get_connection_age(ConnectionId /*connection_id*/) { return {}; }
 
-  /// Returns true if all input so far was one segment, so that get_input_age covers its first byte.
-  [[nodiscard]] virtual bool has_single_input_segment(ConnectionId /*connection_id*/) {
-    return false;
-  }
+  /// Returns false only if on_connect has delivered every connection so far.
+  [[nodiscard]] virtual bool has_pending_connections() { return true; }
 
   /// Returns whether bytes have arrived that on_data has yet to deliver.
   [[nodiscard]] virtual bool has_unread_input(ConnectionId connection_id) = 0;

@@ -1,12 +1,43 @@
 #pragma once
 
+#include <bitset>
+#include <optional>
+
+#include "core/reference_data.h"
 #include "gateway/client_messages.h"
+#include "wire/numbered_login.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::gateway {
 
 /// Sessions use a reference to it only as a handle.
 class Account;
+
+/// Indexed by UserRefIdx.
+using AccountIndexSet = std::bitset<kMaxAccountsPerLogin>;
+
+/// A lower bound of the arrival of a connection's unread input: at `time` the connection had none,
+/// or did not exist, and the gateway had applied the stream through `sequence`.
+struct InputPosition {
+  Sequence sequence{};
+  MonotonicTime time;
+};
+
+/// What the sequencer needs to decide whether a login takes an account.
+struct LoginTerms {
+  InputPosition input_position;
+  Epoch expected_epoch{};          // If set, the account must have had no later owner.
+  std::uint64_t client_token = 0;  // 0 for none. See ClientTokens.
+  soup::NumberedLogin numbering;   // Its run is 0 for a plain login.
+};
+
+/// How a login continues if another one has had the account since its input position.
+enum class ConflictAction : std::uint8_t {
+  kTakeAccount,      // The client is still waiting for Login Accepted.
+  kAwaitDisconnect,  // It has closed the connection, whose unread input may have a cancel.
+  kApplyReductions,  // It has left, so the account is taken only for its reductions.
+  kYieldAccount,
+};
 
 /// A session, as the rest of the gateway sees it.
 class Client : public ReportSink {
@@ -16,6 +47,11 @@ class Client : public ReportSink {
   /// Returns whether the client has read enough for the next page of a replay. If not,
   /// AccountPort::continue_replay follows once it has.
   virtual bool request_output_capacity(std::uint8_t account_index) = 0;
+
+  /// Until Login Accepted, the session must refuse the account's further orders.
+  [[nodiscard]] virtual ConflictAction on_login_conflict(std::uint8_t account_index) = 0;
+  /// Follows each open_account once. Without a `grant`, the account has moved.
+  virtual void on_login_decided(const std::optional<soup::Grant>& grant) = 0;
 };
 
 /// The rest of the gateway, as a session sees it. Calls take effect in order.
@@ -23,12 +59,14 @@ class AccountPort {
  public:
   virtual ~AccountPort() = default;
 
-  /// Takes the account from any other session, if `terms` allow it. The result
-  /// is valid until close_account.
-  virtual Account& open_account(AccountId account_id, ClientAddress client,
+  /// Requests the account from the sequencer. Its owner keeps it until the grant. The result is
+  /// valid until close_account.
+  virtual Account& open_account(AccountId account_id, Client& client, std::uint8_t account_index,
                                 bool cancel_on_disconnect, const LoginTerms& terms) = 0;
+  /// Returns an account that keeps its owner, and so counts as moved.
+  virtual Account& open_moved_account(AccountId account_id, ClientAddress client) = 0;
   /// Returns whether a session here holds or is acquiring the account, and has not had `epoch`.
-  [[nodiscard]] virtual bool has_other_owner(AccountId account_id, Epoch epoch) = 0;
+  [[nodiscard]] virtual bool has_other_owner(AccountId account_id, Epoch epoch) const = 0;
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;

@@ -61,9 +61,8 @@ enum class ReportType : std::uint8_t {
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
   kMassCanceled,  // side, symbol and firm of the request.
   // These are not sent to the client.
-  kMoved,      // None. Another session has the account, and its last response has arrived.
-  kAborted,    // None. Only a new session can give the client the account's state.
-  kOvertaken,  // A later login may have preceded the grant. code is 1 if requests wait for it.
+  kMoved,    // None. Another session has the account, and its last response has arrived.
+  kAborted,  // None. Only a new session can give the client the account's state.
   // The steps of AccountPort::replay_day.
   kFenced,    // order_id is the highest that earlier sessions have used today. code is 1 if the
               // account has moved, and a higher id may have executed in an earlier generation.
@@ -129,23 +128,6 @@ class ReportSink {
   PendingCounts pending_counts;  // Its accounts maintain them.
   /// The stream has started a day, but the client has not been told. Its accounts approve nothing.
   bool is_day_start_due = false;
-};
-
-/// What decides whether a login takes an account from another one.
-struct LoginTerms {
-  Epoch expected_epoch{};      // If set, the account must have had no later owner.
-  MonotonicTime arrival_time;  // The earliest possible.
-  MonotonicTime max_arrival_time = arrival_time;  // The login yields only to a later arrival.
-  /// Set if requests preceded Login Accepted: the stream was applied through it at `arrival_time`.
-  std::optional<Sequence> early_request_sequence;
-  /// No early request is older. `arrival_time` is an estimate, which a later segment can raise.
-  MonotonicTime min_request_time = MonotonicTime::max();
-  /// The connection closes behind a cancel. Only an owner can apply that, and no client would
-  /// learn of a refusal, so the login yields to no other.
-  bool is_abandoned = false;
-  bool is_resumable = true;        // The client gets Login Accepted.
-  std::uint64_t client_token = 0;  // 0 for none. See ClientTokens.
-  bool is_excluded = false;        // The client has requested that the account keeps its owner.
 };
 
 /// Where an account's reports go.

@@ -44,7 +44,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       order_id_lookups_{context_, sequencer_, stream_, queries_},
       withdrawals_{context_, accounts_, sequencer_, ownership_},
       health_{node_, sequencer_, engines_},
-      sessions_{node, now_, stream_, health_, connection_transport, *this},
+      server_{node, now_, stream_, health_, connection_transport, *this},
       risk_check_timer_{node.metrics, OrderStage::kRiskCheck},
       channel_reset_count_{node.metrics.add_counter("gateway_channel_resets_total",
                                                     "Channels that a replica group closed")},
@@ -86,7 +86,7 @@ void Gateway::on_poll(ClockReading now) {
 
   stream_.on_poll(now.monotonic);
   update_stream_status();
-  sessions_.decide_logins();
+  server_.decide_logins();
   accounts_.drain_changed([this](Account& account) { on_account_changed(account); });
   if (accounts_.has_holding_accounts() && now.monotonic >= hold_timer_deadline_) {
     const auto slice_count = (now.monotonic - hold_timer_deadline_) / kHoldTimerInterval + 1;
@@ -94,7 +94,7 @@ void Gateway::on_poll(ClockReading now) {
     accounts_.retry_holding_accounts(std::min<std::size_t>(slice_count, 32) *
                                      kHoldTimerAccountCount);
   }
-  sessions_.run_timers();
+  server_.run_timers();
   if (now.monotonic >= periodic_task_time_) [[unlikely]] {
     run_periodic_tasks();
   }
@@ -102,7 +102,7 @@ void Gateway::on_poll(ClockReading now) {
 
 void Gateway::on_flush(ClockReading /*now*/) {
   flush_engines();
-  sessions_.flush_sessions();
+  server_.flush_sessions();
   sequencer_.on_poll(now_);
 }
 
@@ -110,18 +110,17 @@ bool Gateway::has_deferred_work() const {
   const auto has_deferred_sends = [](const EngineLink& engine) {
     return engine.get_channel().has_deferred_work();
   };
-  return sessions_.has_dirty_sessions() || sessions_.has_due_logins() ||
-         accounts_.has_changed_accounts() || sessions_.get_next_deadline() <= now_.monotonic ||
+  return server_.has_deferred_work() || accounts_.has_changed_accounts() ||
          sequencer_.has_deferred_work() || stream_.has_deferred_work() ||
          std::ranges::any_of(engines_, has_deferred_sends);
 }
 
 MonotonicTime Gateway::get_next_deadline(MonotonicTime now) const {
-  const bool has_timers = sessions_.has_paused_sessions() || ownership_.has_timers() ||
+  const bool has_timers = server_.has_paused_connections() || ownership_.has_timers() ||
                           order_id_lookups_.has_timers() || withdrawals_.has_waiting_requests() ||
                           !has_started_;
   MonotonicTime deadline = std::min({periodic_task_time_ + (has_timers ? 0ms : kIdleTaskDelay),
-                                     sessions_.get_next_deadline(), stream_.get_next_deadline(now),
+                                     server_.get_next_deadline(), stream_.get_next_deadline(now),
                                      sequencer_.get_next_deadline()});
   for (const EngineLink& engine : engines_) {
     deadline = std::min(deadline, engine.get_channel().get_next_deadline());
@@ -131,20 +130,20 @@ MonotonicTime Gateway::get_next_deadline(MonotonicTime now) const {
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
   set_time(now);
-  sessions_.on_connect(connection_id);
+  server_.on_connect(connection_id);
 }
 
 void Gateway::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) {
   set_time(now);
   risk_check_timer_.add_item(now.wall, bytes.size());
-  sessions_.on_data(connection_id, bytes);
+  server_.on_data(connection_id, bytes);
 }
 
-void Gateway::on_writable(ConnectionId connection_id) { sessions_.on_writable(connection_id); }
+void Gateway::on_writable(ConnectionId connection_id) { server_.on_writable(connection_id); }
 
 void Gateway::on_disconnect(ConnectionId connection_id, ClockReading now) {
   set_time(now);
-  sessions_.on_disconnect(connection_id);
+  server_.on_disconnect(connection_id);
 }
 
 void Gateway::set_draining(bool is_draining) {
@@ -153,21 +152,11 @@ void Gateway::set_draining(bool is_draining) {
   publish_status();
 }
 
-gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAddress client,
-                                        bool cancel_on_disconnect,
+gateway::Account& Gateway::open_account(AccountId account_id, gateway::Client& client,
+                                        std::uint8_t account_index, bool cancel_on_disconnect,
                                         const gateway::LoginTerms& terms) {
-  accounts_.flush_requests();
-  if (terms.is_excluded) {
-    return ownership_.add_moved_account(account_id, client);
-  }
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
-  return ownership_.acquire_account(account_id, client, cancel_on_disconnect, terms);
-}
-
-bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {
-  const Account* const account = accounts_.find_current(account_id);
-  return account != nullptr && account->get_client().sink != nullptr &&
-         !ownership_.is_session_epoch(*account, epoch);
+  return ownership_.request_account(account_id, client, account_index, cancel_on_disconnect, terms);
 }
 
 void Gateway::close_account(Account& account) {
@@ -280,7 +269,6 @@ void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
 void Gateway::on_sequencer_datagram(const Datagram& datagram) {
   accounts_.flush_responses();
   auto delivery = sequencer_.on_datagram(datagram, now_.monotonic);
-  ownership_.sample_sequencer_clock();
   if (delivery.is_reset) {
     spdlog::warn("the sequencer reset its channel");
     channel_reset_count_.add();
@@ -294,9 +282,8 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
     if (type == MessageType::kAcquireReply) {
       ownership_.on_acquire_reply(load_value<AcquireReply>(message));
       order_id_lookups_.on_acquire_reply(load_value<AcquireReply>(message));
-    } else if (type == MessageType::kTokenAcquireReply) {
-      const auto reply = load_value<TokenAcquireReply>(message);
-      ownership_.on_acquire_reply(reply.acquire, reply.prior_epoch);
+    } else if (type == MessageType::kConditionalLoginReply) {
+      ownership_.on_login_reply(load_value<ConditionalLoginReply>(message));
     } else if (type == MessageType::kWithdrawalRequest) {
       withdrawals_.on_request(load_value<WithdrawalRequest>(message));
     } else if (type == MessageType::kAdminReply) {
@@ -417,7 +404,7 @@ void Gateway::run_periodic_tasks() {
   const Duration delay = std::min(now_.monotonic - periodic_task_time_, kIdleTaskDelay);
   periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
   health_.run_timers(now_.monotonic);
-  sessions_.sample_stream_position();
+  server_.sample_accept_queue();
   sessions_.set_isolated(health_.is_isolated());
   ownership_.run_timers();
   accounts_.drain_order_id_replies(

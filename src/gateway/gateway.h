@@ -25,7 +25,7 @@ namespace kestrel {
 ///   order:        SessionServer > Session > AccountTable > Account > OrderTracker > EngineLink
 ///   response:     EngineLink > AccountTable > Account > OrderTracker > Session
 ///   trade report: StreamSubscriber > Account
-///   takeover:     Session > Ownership > Account
+///   login:        SessionServer > LoginAdmission > SessionTable > Session > Ownership > Account
 class Gateway final : public Node,
                       public ConnectionHandler,
                       private gateway::AccountPort,
@@ -44,7 +44,7 @@ class Gateway final : public Node,
   void on_writable(ConnectionId connection_id) override;
   void on_disconnect(ConnectionId connection_id, ClockReading now) override;
 
-  /// See SessionServer::set_draining.
+  /// See SessionTable::set_draining.
   void set_draining(bool is_draining);
 
   // These let the simulator read each request in the call that queues it on a channel.
@@ -54,9 +54,14 @@ class Gateway final : public Node,
  private:
   using Account = gateway::Account;
 
-  Account& open_account(AccountId account_id, gateway::ClientAddress client,
+  Account& open_account(AccountId account_id, gateway::Client& client, std::uint8_t account_index,
                         bool cancel_on_disconnect, const gateway::LoginTerms& terms) override;
-  [[nodiscard]] bool has_other_owner(AccountId account_id, Epoch epoch) override;
+  Account& open_moved_account(AccountId account_id, gateway::ClientAddress client) override {
+    return ownership_.add_moved_account(account_id, client);
+  }
+  bool has_other_owner(AccountId account_id, Epoch epoch) const override {
+    return ownership_.has_other_owner(account_id, epoch);
+  }
   void close_account(Account& account) override;
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
   void mark_order_id_used(Account& account, OrderId order_id) override {
@@ -119,7 +124,8 @@ class Gateway final : public Node,
   gateway::OrderIdLookups order_id_lookups_;
   gateway::Withdrawals withdrawals_;
   gateway::HealthMonitor health_;
-  gateway::SessionServer sessions_;
+  gateway::SessionServer server_;
+  gateway::SessionTable& sessions_ = server_.get_sessions();
   MonotonicTime hold_timer_deadline_;
   MonotonicTime periodic_task_time_;
   bool has_started_ = false;  // It has joined the stream and opened every channel once.

@@ -33,8 +33,8 @@ class ClientServer final : public ConnectionTransport {
   Duration get_connection_age(ConnectionId connection_id) override {
     return get_server(connection_id).get_connection_age(connection_id);
   }
-  bool has_single_input_segment(ConnectionId connection_id) override {
-    return get_server(connection_id).has_single_input_segment(connection_id);
+  bool has_pending_connections() override {
+    return tcp_server_->has_pending_connections() || ring_server_->has_pending_connections();
   }
   bool has_unread_input(ConnectionId connection_id) override {
     return get_server(connection_id).has_unread_input(connection_id);

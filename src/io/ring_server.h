@@ -32,6 +32,7 @@ class RingServer final : public ConnectionTransport {
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
+  [[nodiscard]] bool has_pending_connections() override { return is_readable(listener_); }
   [[nodiscard]] bool has_unread_input(ConnectionId connection_id) override {
     return connections_[to_underlying(connection_id)].rings->has_input();
   }

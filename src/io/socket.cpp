@@ -120,6 +120,11 @@ bool is_input_shut_down(const FileDescriptor& socket) {
   return ::poll(&entry, 1, 0) > 0;
 }
 
+bool is_readable(const FileDescriptor& socket) {
+  pollfd entry{socket.get(), POLLIN, 0};
+  return ::poll(&entry, 1, 0) != 0;
+}
+
 std::size_t raise_descriptor_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);

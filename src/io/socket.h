@@ -60,6 +60,8 @@ template <typename Value>
 [[nodiscard]] std::optional<std::size_t> write_socket(const FileDescriptor& socket, Bytes bytes);
 /// Returns whether the peer has closed or reset the connection. Unread input may remain.
 [[nodiscard]] bool is_input_shut_down(const FileDescriptor& socket);
+/// Returns false only if a read or an accept would block.
+[[nodiscard]] bool is_readable(const FileDescriptor& socket);
 
 /// Raises the soft RLIMIT_NOFILE to the hard limit and returns it.
 std::size_t raise_descriptor_limit();

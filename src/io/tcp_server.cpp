@@ -258,10 +258,6 @@ Duration TcpServer::get_connection_age(ConnectionId connection_id) {
   return get_tcp_info(get_open_connection(connection_id).socket).tcpi_last_data_sent * 1ms;
 }
 
-bool TcpServer::has_single_input_segment(ConnectionId connection_id) {
-  return get_tcp_info(get_open_connection(connection_id).socket).tcpi_data_segs_in == 1;
-}
-
 bool TcpServer::has_unread_input(ConnectionId connection_id) {
   int byte_count = 0;
   ::ioctl(get_open_connection(connection_id).socket.get(), FIONREAD, &byte_count);

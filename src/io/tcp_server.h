@@ -56,7 +56,7 @@ class TcpServer final : public ConnectionTransport {
     return input_age_;
   }
   [[nodiscard]] Duration get_connection_age(ConnectionId connection_id) override;
-  [[nodiscard]] bool has_single_input_segment(ConnectionId connection_id) override;
+  [[nodiscard]] bool has_pending_connections() override { return is_readable(listener_); }
   [[nodiscard]] bool has_unread_input(ConnectionId connection_id) override;
   [[nodiscard]] bool has_peer_closed(ConnectionId connection_id) override;
   [[nodiscard]] std::size_t get_unacknowledged_size(ConnectionId connection_id) override;

@@ -8,15 +8,37 @@ import pytest
 
 from kestrel_client import ouch, soup
 from kestrel_client.messages import (
-    Accepted, AccountQuery, AccountQueryResponse, CancelOrder, Rejected,
+    Accepted, AccountQuery, AccountQueryResponse, CancelOrder, EnterOrder, Rejected,
 )
 from kestrel_client.values import RejectReason
 
-from support.cluster import kill_nodes, run_kestrel
-from support.session import PRICE, RawSession, get_credentials, open_session, send_login
+from support.cluster import STREAM_KINDS, kill_nodes, run_kestrel
+from support.session import PRICE, SYMBOLS, RawSession, get_credentials, open_session, send_login
 from support.waiting import sleep_until, wait_until
 
-LOGIN_DELAY_SECONDS = 0.3  # The gateway tolerates a delay of 100 ms.
+RUN = 7
+
+
+def number_login(kind, number):
+    """`kind` is T for a takeover, or R for a reconnect."""
+    return soup.SessionPosition(f"{kind}{number:09X}", RUN)
+
+
+def receive_grants(session):
+    """Return the account indexes of the grant packets, and read Login Accepted and System Event."""
+    indexes = []
+    while (packet := session.receive_packet()).packet_type == soup.DEBUG:
+        indexes.append(int(packet.payload.removeprefix(b"grant=").split(b",")[0]))
+    assert packet.packet_type == soup.LOGIN_ACCEPTED
+    session.expect_packet(soup.SEQUENCED_DATA)
+    return indexes
+
+
+def open_numbered_session(cluster, number, gateway_index=0):
+    session = send_login(cluster, 1, gateway_index, number_login("T", number))
+    assert 0 in receive_grants(session)
+    session.receive_restatement()
+    return session
 
 
 def send_cancel_and_logout(cluster, order_id):
@@ -32,10 +54,109 @@ def wait_for_close(session):
         pass
 
 
-def wait_for_close_without_ack(session):
-    while packet := session.receive_packet():
-        if packet.packet_type == soup.SEQUENCED_DATA:
-            assert not isinstance(ouch.decode_report(packet.payload), Accepted)
+def expect_early_order_refused(session):
+    """`session` has sent one order behind its login, and another login has preceded its grant."""
+    session.expect_login()
+    session.expect_report(Rejected, order_id=session.next_order_id - 1,
+                          reason=RejectReason.UNAVAILABLE)
+    assert session.query_balance().reserved == 0
+
+
+def send_competing_logins(cluster):
+    """Return a session whose login and order wait at a paused gateway, and a later session."""
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster)
+    earlier.send_order(1)
+    later = open_session(cluster, 1, 1)
+    assert later.restated_orders == {}
+    earlier.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))
+    return earlier, later
+
+
+def test_order_behind_a_login_at_a_paused_gateway_stays_dead(start_exchange):
+    cluster = start_exchange()
+    earlier, later = send_competing_logins(cluster)
+    cluster.gateways[0].resume()
+    expect_early_order_refused(earlier)
+    later.expect_packet(soup.END_OF_SESSION)
+    assert open_session(cluster, 1, 1).restated_orders == {}
+
+
+def test_closed_login_at_a_paused_gateway_takes_no_account(start_exchange):
+    cluster = start_exchange()
+    earlier, later = send_competing_logins(cluster)
+    earlier.socket.shutdown(socket.SHUT_WR)
+    cluster.gateways[0].resume()
+    assert earlier.receive_packet() is None
+    open_session(cluster, 2)  # Its grant follows any request of `earlier`.
+    later.enter_order(1)
+
+
+def test_order_behind_a_login_that_the_network_has_delayed(start_exchange):
+    """The bytes of a client's first login reach a gateway only after its second has recovered."""
+    cluster = start_exchange()
+    delayed_bytes = (soup.encode_login_request(*get_credentials(cluster, 1), number_login("T", 1))
+                     + ouch.encode_packet(EnterOrder(1, "B", 1, SYMBOLS[0], PRICE)))
+    session = open_numbered_session(cluster, 2, 1)
+    late = RawSession(cluster.gateways[0])  # As from a proxy that has held the connection back.
+    late.socket.sendall(delayed_bytes)
+    assert receive_grants(late) == []
+    while packet := late.receive_packet():
+        assert packet.packet_type != soup.SEQUENCED_DATA or packet.payload[:1] != Accepted.TYPE
+    assert session.query_balance().reserved == 0
+    session.enter_order(1)
+
+
+def test_delayed_order_of_a_client_that_awaited_login_accepted_stays_dead(start_exchange):
+    cluster = start_exchange("stream.silence_timeout=600s")
+    earlier = open_session(cluster)
+    cluster.gateways[0].set_fault_rules({"kinds": STREAM_KINDS, "drop": 1})
+    assert open_session(cluster, 1, 1).restated_orders == {}
+    earlier.expect_order_reject(RejectReason.STALE_EPOCH)
+    assert open_session(cluster, 1, 1).restated_orders == {}
+
+
+def test_lower_numbered_login_that_waits_through_a_sequencer_restart_yields(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster, position=number_login("T", 1))
+    earlier.send_requests(AccountQuery())
+    later = open_numbered_session(cluster, 2, 1)
+    for replica in cluster.get_nodes("sequencer"):
+        replica.kill()
+    cluster.gateways[0].resume()
+    cluster.start_nodes()
+    assert receive_grants(earlier) == []
+    earlier.expect_report(Rejected, order_id=0)
+    earlier.expect_packet(soup.END_OF_SESSION)
+    later.enter_order(1)
+
+
+@pytest.mark.parametrize("is_sent_during_pause", [False, True])
+def test_next_login_on_an_older_connection_gets_the_account(start_exchange, is_sent_during_pause):
+    cluster = start_exchange()
+    standby = RawSession(cluster.gateways[0])
+    cluster.gateways[0].pause()
+    open_session(cluster, 1, 1).socket.close()
+    if not is_sent_during_pause:
+        cluster.gateways[0].resume()
+    standby.socket.sendall(soup.encode_login_request(*get_credentials(cluster, 1)))
+    if is_sent_during_pause:
+        cluster.gateways[0].resume()
+    standby.expect_login()
+    standby.receive_restatement()
+    assert standby.restated_orders == {}
+
+
+def test_own_previous_login_does_not_close_the_next(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    open_session(cluster, 1, 1).socket.close()
+    session = send_login(cluster)
+    session.send_order(1)
+    cluster.gateways[0].resume()
+    expect_early_order_refused(session)  # The paused gateway cannot tell which login was first.
+    session.enter_order(1)
 
 
 def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
@@ -44,11 +165,9 @@ def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
     for gateway in cluster.gateways:
         gateway.pause()
     canceler = send_cancel_and_logout(cluster, order_id)
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     trader = send_login(cluster, 1, 1)
     trader.next_order_id = order_id + 1
     trader.send_order(1)
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     cluster.gateways[0].resume()
     canceler.expect_login()
     wait_for_close(canceler)
@@ -58,12 +177,10 @@ def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
     while not isinstance(marker := resumed.receive_report(), AccountQueryResponse):
         pass
     assert marker.next_order_id == order_id + 1
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     cluster.gateways[1].resume()
-    wait_for_close_without_ack(trader)
+    expect_early_order_refused(trader)
 
 
-@pytest.mark.xfail(reason="departures-6: a closed connection counts as resumable", strict=False)
 def test_logout_of_a_closed_connection_does_not_close_the_next_login(start_exchange):
     cluster = start_exchange()
     order_id = open_session(cluster).enter_order(1)
@@ -71,16 +188,14 @@ def test_logout_of_a_closed_connection_does_not_close_the_next_login(start_excha
         gateway.pause()
     canceler = send_cancel_and_logout(cluster, order_id)
     canceler.socket.shutdown(socket.SHUT_WR)  # The gateway gets the same FIN as for a close.
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     trader = send_login(cluster, 1, 1)
     trader.next_order_id = order_id + 1
     trader.send_order(1)
     cluster.gateways[0].resume()
     wait_for_close(canceler)
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     cluster.gateways[1].resume()
-    trader.expect_login()
-    trader.expect_report(Accepted)
+    expect_early_order_refused(trader)
+    trader.enter_order(1)
 
 
 @pytest.mark.parametrize("report_count", [0, 2000], ids=["no_executions", "several_pages"])
@@ -93,12 +208,9 @@ def test_superseded_account_rejects_an_order_in_a_new_generation(start_exchange,
     cluster.run_command("new-generation", "--accept-data-loss")
     cluster.start_nodes()
     run_kestrel("login", "bind", "U00001", 2, "--config", cluster.directory)
-    cluster.gateways[0].pause()
-    earlier = send_login(cluster)
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     open_session(cluster, 2, 1)
-    cluster.gateways[0].resume()
-    earlier.expect_login()
+    earlier = send_login(cluster, position=number_login("R", 1))
+    assert receive_grants(earlier) == [0]
     earlier.next_order_id = max(1, first.next_order_id - 1)
     if report_count > 0:
         earlier.send_order(1, account_index=1)  # A resend, which must get no reply.
@@ -137,26 +249,24 @@ def test_half_close_before_login_accepted_drops_no_cancel(start_exchange):
         assert session.restated_orders == {}
 
 
-@pytest.mark.parametrize("has_heartbeat", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="verdicts-5: a second segment replaces the login's timestamp", strict=False))])
+@pytest.mark.parametrize("has_heartbeat", [False, True])
 def test_later_login_on_an_older_connection_keeps_the_account(start_exchange, has_heartbeat):
     cluster = start_exchange()
     later = RawSession(cluster.gateways[1])
     open_session(cluster, 2, 1)  # The gateway has then accepted the first connection too.
     for gateway in cluster.gateways:
         gateway.pause()
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
-    earlier = send_login(cluster)
+    earlier = send_login(cluster, position=number_login("T", 1))
     earlier.send_requests(AccountQuery())
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
-    later.socket.sendall(soup.encode_login_request(*get_credentials(cluster, 1)))
+    later.socket.sendall(
+        soup.encode_login_request(*get_credentials(cluster, 1), number_login("T", 2)))
     if has_heartbeat:
         later.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))
     cluster.gateways[1].resume()
-    later.expect_login()
+    assert receive_grants(later) == [0]
     later.receive_restatement()
     cluster.gateways[0].resume()
-    earlier.expect_login()
+    assert receive_grants(earlier) == []
     earlier.expect_report(Rejected, order_id=0)
     earlier.expect_packet(soup.END_OF_SESSION)
     later.send_requests(AccountQuery())
@@ -198,7 +308,7 @@ def test_conditional_login_accepts_the_epoch_of_a_kill(start_exchange):
 
 def test_omitted_order_stays_dead_across_a_sequencer_leader_change(start_exchange):
     cluster = start_exchange()
-    for account_id in range(1, 6):  # The grants must be at most 100 ms apart in log time.
+    for account_id in range(1, 6):
         leader = cluster.find_leader("sequencer")
         backups = [node for node in cluster.get_nodes("sequencer") if node is not leader]
         for backup in backups:  # Its bound of the leader's clock is then 53 ms ahead.
@@ -223,7 +333,7 @@ def test_omitted_order_stays_dead_across_a_sequencer_leader_change(start_exchang
         leader.send_signal(signal.SIGKILL)
         later.expect_report(AccountQueryResponse)
         cluster.gateways[1].resume()
-        wait_for_close_without_ack(earlier)
+        expect_early_order_refused(earlier)
         assert open_session(cluster, account_id).restated_orders == {}
         cluster.start_nodes()
 
@@ -231,9 +341,8 @@ def test_omitted_order_stays_dead_across_a_sequencer_leader_change(start_exchang
 def test_new_generation_replays_a_login_that_yielded_after_a_sequencer_restart(start_exchange):
     cluster = start_exchange()
     cluster.gateways[0].pause()
-    earlier = send_login(cluster)
-    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
-    open_session(cluster, 1, 1)
+    earlier = send_login(cluster, position=number_login("T", 1))
+    open_numbered_session(cluster, 2, 1)
     for replica in cluster.get_nodes("sequencer"):
         replica.kill()
     cluster.gateways[0].resume()

@@ -13,7 +13,6 @@ from support.trader import Trader, wait_for_answers
 from support.waiting import TIMEOUT_SECONDS, sleep_until, wait_for_value
 
 HALF_QUANTITY = FULL_QUANTITY // 2
-MIN_LOGIN_DELAY_SECONDS = 0.1  # Only a slower takeover lets a gateway close a competing login.
 
 
 def test_gateway_paused_for_2_s_cannot_spend_a_moved_balance(start_exchange, transport):
@@ -82,21 +81,21 @@ def test_resting_order_counts_and_missed_executions_arrive_once(start_exchange, 
 
 
 def receive_login_outcome(session):
-    """Return the order id of the first Accepted, or else "ended" or "delayed"."""
+    """Return the order id of the first Accepted, or None after End of Session."""
     session.expect_login()
     while (packet := session.receive_packet()).packet_type != soup.END_OF_SESSION:
-        if packet == (soup.DEBUG, b"the account changed while this login was delayed"):
-            return "delayed"
-        if isinstance(report := ouch.decode_report(packet.payload), Accepted):
+        report = ouch.decode_report(packet.payload)
+        if isinstance(report, Accepted):
             return report.order_id
-    return "ended"
+        if isinstance(report, Rejected) and report.reason == RejectReason.UNAVAILABLE:
+            session.next_order_id = 3  # Its order preceded Login Accepted, and the logins overlap.
+            session.send_order(FULL_QUANTITY)
+    return None
 
 
 def test_racing_logins_spend_the_balance_once(start_exchange, transport):
     cluster = start_exchange()
-    undelayed_count = 0
-    for account_id in range(1, min(LARGE_ACCOUNT_IDS)):
-        start_time = time.monotonic()
+    for account_id in range(1, 31):
         sessions = [RawSession(gateway) for gateway in cluster.gateways]
         login = soup.encode_login_request(*get_credentials(cluster, account_id))
         orders = [EnterOrder(1 + index, "B", FULL_QUANTITY, symbol, PRICE)
@@ -105,20 +104,10 @@ def test_racing_logins_spend_the_balance_once(start_exchange, transport):
         for session, segment in zip(sessions, segments):
             session.socket.sendall(segment)
 
-        outcomes = {receive_login_outcome(session) for session in sessions}
-        elapsed_seconds = time.monotonic() - start_time
-        accepted_ids = outcomes - {"ended", "delayed"}
-        open_ids = open_session(cluster, account_id).restated_orders.keys()
-        if "delayed" in outcomes:
-            assert elapsed_seconds >= MIN_LOGIN_DELAY_SECONDS
-            assert accepted_ids <= open_ids and len(open_ids) <= 1
-            continue
         # The later owner gets its own order accepted, or the earlier owner's order restated.
+        accepted_ids = {receive_login_outcome(session) for session in sessions} - {None}
         assert len(accepted_ids) == 1
-        assert open_ids == accepted_ids
-        if (undelayed_count := undelayed_count + 1) == 30:
-            break
-    assert undelayed_count == 30
+        assert open_session(cluster, account_id).restated_orders.keys() == accepted_ids
 
 
 def start_partial_fence(cluster):

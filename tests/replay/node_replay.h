@@ -56,6 +56,7 @@ class NodeReplay final : Transport, ConnectionTransport {
   void send(NodeId /*destination*/, MessageKind /*kind*/, Bytes /*header*/,
             Bytes /*body*/) override {}
   std::size_t write(ConnectionId /*connection_id*/, Bytes bytes) override { return bytes.size(); }
+  bool has_pending_connections() override { return false; }
   bool has_unread_input(ConnectionId /*connection_id*/) override { return false; }
   void close(ConnectionId /*connection_id*/) override {}
 

@@ -40,6 +40,7 @@ class ObservedGateway final : public Node, private ConnectionHandler, private Co
     gateway_.on_disconnect(connection_id, now);
   }
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  bool has_pending_connections() override { return listener_.has_pending_connections(); }
   bool has_unread_input(ConnectionId connection_id) override {
     return listener_.has_unread_input(connection_id);
   }

@@ -22,6 +22,7 @@ class TcpListener final : public ConnectionTransport {
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
+  bool has_pending_connections() override { return !backlog_.empty(); }
   bool has_unread_input(ConnectionId connection_id) override {
     return connections_.at(to_underlying(connection_id))->has_unread_input(TcpSide::kServer);
   }

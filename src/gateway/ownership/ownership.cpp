@@ -1,5 +1,7 @@
 #include "gateway/ownership/ownership.h"
 
+#include <algorithm>
+
 namespace kestrel::gateway {
 namespace {
 
@@ -8,13 +10,6 @@ constexpr Duration kKillProbeInterval = 5ms;
 constexpr Duration kIdleKillProbeInterval = 1s;
 
 Epoch get_next_epoch(Epoch epoch) { return Epoch{to_underlying(epoch) + 1}; }
-
-// Such a login is closed if its earliest possible arrival loses, so that its client can retry. A
-// grant would end both sessions, because the other login may have declared its requests dead.
-bool has_undated_requests(const LoginTerms& terms) {
-  return terms.early_request_sequence &&
-         terms.max_arrival_time - terms.arrival_time > kLateGrantDelay;
-}
 
 }  // namespace
 
@@ -27,37 +22,38 @@ Ownership::Ownership(const NodeContext& node, const AccountContext& context, Acc
       stream_{stream},
       reacquire_count_{node.metrics.add_counter(
           "gateway_reacquires_total", "Conditional logins started to recover an account")},
+      conflict_count_{node.metrics.add_counter(
+          "gateway_login_conflicts_total", "Account requests that overlapped with another login")},
       move_count_{node.metrics.add_counter("gateway_accounts_moved_total",
                                            "Accounts lost to a later owner")},
       kill_count_{node.metrics.add_counter("gateway_accounts_killed_total",
                                            "Accounts stopped by the kill switch")} {}
 
-Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
-                                    bool cancel_on_disconnect, const LoginTerms& terms) {
-  if (Account* const previous = accounts_.find_current(account_id)) {
-    if (is_superseded(terms, *previous)) {
-      if (has_undated_requests(terms)) {
-        client.send_report({.type = ReportType::kOvertaken, .code = 1});
-      }
-      move_count_.add();
-      return add_moved_account(account_id, client);
-    }
-    deactivate_account(*previous, AccountState::kMoved);
-  }
-  claims_[account_id] = {
-      .terms = terms,
-      .expected_epoch = terms.expected_epoch,
-      .login_sequence = terms.early_request_sequence.value_or(stream_.get_applied_sequence()),
-      .login_time = terms.early_request_sequence ? terms.arrival_time : context_.now.monotonic,
-      .is_sessionless = client.sink == nullptr,
-      .cancel_on_disconnect = cancel_on_disconnect};
-  if (client.sink == nullptr) {
-    send_acquire_request(account_id);
-  } else {
-    send_login_request(account_id, terms);
-  }
-  Account& account = accounts_.add_account(account_id, client);
+Account& Ownership::request_account(AccountId account_id, Client& client,
+                                    std::uint8_t account_index, bool cancel_on_disconnect,
+                                    const LoginTerms& terms) {
+  Account& account = accounts_.add_account(account_id, {&client, account_index});
+  const Candidate candidate{.account = account,
+                            .client = client,
+                            .request = {.is_reconnect = terms.numbering.is_reconnect,
+                                        .account_id = account_id,
+                                        .expected_epoch = terms.expected_epoch,
+                                        .max_sequence = terms.input_position.sequence,
+                                        .client_token = terms.client_token,
+                                        .run = terms.numbering.run,
+                                        .number = terms.numbering.number},
+                            .input_time = terms.input_position.time,
+                            .claim = {.start_time = context_.now.monotonic,
+                                      .cancel_on_disconnect = cancel_on_disconnect}};
+  send_login_request(candidates_.emplace(account_id, candidate)->second);
+  return account;
+}
+
+Account& Ownership::acquire_sessionless_account(AccountId account_id, Epoch expected_epoch) {
+  Account& account = accounts_.add_account(account_id, {});
   accounts_.make_current(account);
+  claims_[account_id] = {.expected_epoch = expected_epoch, .start_time = context_.now.monotonic};
+  send_acquire_request(account);
   return account;
 }
 
@@ -68,27 +64,41 @@ Account& Ownership::add_moved_account(AccountId account_id, ClientAddress client
   return account;
 }
 
-// A conditional login continues an earlier session, so it supersedes only a login whose requests
-// its end marker may have declared dead.
-bool Ownership::is_superseded(const LoginTerms& terms, const Account& owner) const {
-  const LoginTerms& owner_terms = claims_.at(owner.get_id()).terms;
-  const MonotonicTime arrival_time =
-      has_undated_requests(terms) ? terms.arrival_time : terms.max_arrival_time;
-  return !terms.is_abandoned && arrival_time < owner_terms.arrival_time &&
-         context_.now.monotonic - terms.arrival_time > kLateGrantDelay &&
-         (owner_terms.expected_epoch == Epoch{} ||
-          (terms.early_request_sequence && owner.get_epoch() != Epoch{}));
+// A query reports the ledger's epoch, which is the kill's while the account is killed.
+bool Ownership::has_other_owner(AccountId account_id, Epoch epoch) const {
+  if (candidates_.contains(account_id)) {
+    return true;
+  }
+  const Account* const account = accounts_.find_current(account_id);
+  if (account == nullptr || account->get_client().sink == nullptr) {
+    return false;
+  }
+  const Epoch first_epoch = claims_.at(account_id).first_epoch;
+  return first_epoch == Epoch{} || epoch < first_epoch ||
+         epoch > std::max(account->get_epoch(), account->get_ledger().epoch);
 }
 
-// A query reports the ledger's epoch, which is the kill's while the account is killed.
-bool Ownership::is_session_epoch(const Account& account, Epoch epoch) const {
-  const Epoch first_epoch = claims_.at(account.get_id()).first_epoch;
-  return first_epoch != Epoch{} && first_epoch <= epoch &&
-         epoch <= std::max(account.get_epoch(), account.get_ledger().epoch);
+Ownership::Candidates::iterator Ownership::find_candidate(AccountId account_id,
+                                                          const auto& predicate) {
+  const auto [first, last] = candidates_.equal_range(account_id);
+  const auto entry = std::ranges::find_if(first, last, predicate, &Candidates::value_type::second);
+  return entry == last ? candidates_.end() : entry;
+}
+
+Ownership::Candidates::iterator Ownership::find_candidate(const Account& account) {
+  return find_candidate(account.get_id(),
+                        [&](const Candidate& candidate) { return &candidate.account == &account; });
+}
+
+Ownership::Claim& Ownership::get_claim(const Account& account) {
+  const auto entry = find_candidate(account);
+  return entry != candidates_.end() ? entry->second.claim : claims_.at(account.get_id());
 }
 
 void Ownership::release_account(Account& account) {
-  if (account.get_state() != AccountState::kMoved) {
+  if (const auto entry = find_candidate(account); entry != candidates_.end()) {
+    candidates_.erase(entry);
+  } else if (account.get_state() != AccountState::kMoved) {
     stream_.cancel_ledger_load(account.get_id());
     claims_.erase(account.get_id());
   }
@@ -100,48 +110,80 @@ void Ownership::reacquire_account(Account& account) {
   if (state == AccountState::kFencing || state == AccountState::kActive) {
     reacquire_count_.add();
     deactivate_account(account, AccountState::kAcquiring);
-    send_acquire_request(account.get_id());
+    send_acquire_request(account);
   }
 }
 
-void Ownership::on_acquire_reply(const AcquireReply& reply, std::optional<Epoch> prior_epoch) {
-  const auto entry = claims_.find(reply.account_id);
-  if (entry == claims_.end() || entry->second.tag != reply.tag) {
+// Replies arrive in log order, so each grant follows that of the current account.
+void Ownership::on_login_reply(const ConditionalLoginReply& reply) {
+  const AccountId account_id = reply.acquire.account_id;
+  const auto entry = find_candidate(account_id, [&](const Candidate& candidate) {
+    return candidate.claim.tag == reply.acquire.tag;
+  });
+  if (entry == candidates_.end() || (reply.acquire.status == RequestStatus::kConflict &&
+                                     resolve_conflict(entry->second, reply.ordinal))) {
     return;
   }
-  Account& account = *accounts_.find_current(reply.account_id);
-  Claim& claim = entry->second;
-  claim.tag = 0;
-  if (prior_epoch) {
-    account.set_prior_epoch(*prior_epoch);
+  const Candidate candidate = candidates_.extract(entry).mapped();
+  Account& account = candidate.account;
+  if (!has_taken_account(reply.acquire)) {
+    move_count_.add();
+    account.deactivate(AccountState::kMoved);
+    accounts_.mark_changed(account);
+    return candidate.client.on_login_decided(std::nullopt);
   }
-  // The sequencer grants a conditional request only if no later login has superseded this one.
-  const bool is_unconditional = std::exchange(claim.expected_epoch, reply.epoch) == Epoch{};
+  if (Account* const previous = accounts_.find_current(account_id)) {
+    deactivate_account(*previous, AccountState::kMoved);
+  }
+  accounts_.make_current(account);
+  if (candidate.request.client_token != 0 || candidate.request.run != 0) {
+    account.set_prior_epoch(reply.prior_epoch);
+  }
+  Claim& claim = claims_[account_id] = candidate.claim;
+  claim.ordinal = reply.ordinal;
+  apply_reply(account, claim, reply.acquire);
+  candidate.client.on_login_decided(
+      soup::Grant{account.get_client().account_index, reply.acquire.epoch, reply.prior_epoch});
+}
+
+// The other login's end marker may have declared the held orders dead. If this login's client has
+// left, the other login may be its next, so the account is taken only for the sake of a reduction.
+bool Ownership::resolve_conflict(Candidate& candidate, LoginOrdinal conflict_ordinal) {
+  conflict_count_.add();
+  Account& account = candidate.account;
+  const ConflictAction action =
+      candidate.client.on_login_conflict(account.get_client().account_index);
+  if (action == ConflictAction::kYieldAccount ||
+      (action == ConflictAction::kApplyReductions &&
+       (!account.has_unsent_requests() ||
+        context_.now.monotonic - candidate.input_time >= context_.config.client_timeout))) {
+    return false;
+  }
+  account.refuse_held_orders();
+  if (action != ConflictAction::kAwaitDisconnect) {
+    candidate.request.conflict_ordinal = conflict_ordinal;
+  }
+  send_login_request(candidate);
+  return true;
+}
+
+void Ownership::on_acquire_reply(const AcquireReply& reply) {
+  if (const auto entry = claims_.find(reply.account_id);
+      entry != claims_.end() && entry->second.tag == reply.tag) {
+    apply_reply(*accounts_.find_current(reply.account_id), entry->second, reply);
+  }
+}
+
+void Ownership::apply_reply(Account& account, Claim& claim, const AcquireReply& reply) {
+  claim.tag = 0;
+  claim.expected_epoch = reply.epoch;
   if (reply.status == RequestStatus::kOk) {
-    if (is_unconditional) {
-      check_overtaken_login(account, claim, reply);
-    }
     on_grant(account, claim, reply);
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
-  } else if (is_unconditional && reply.status == RequestStatus::kStaleEpoch) {
-    on_login_refused(account, claim.terms);
   } else {
     on_account_lost(account, may_have_missed_withdrawal(account));
   }
-}
-
-// The first request has the earliest possible arrival, so that its record supersedes no later
-// login. End of Session is final, so it requires that the latest possible arrival loses too.
-void Ownership::on_login_refused(Account& account, LoginTerms& terms) {
-  if (has_undated_requests(terms)) {
-    account.mark_move_unconfirmed();
-    account.get_client().send_report({.type = ReportType::kOvertaken, .code = 1});
-  } else if (terms.arrival_time < terms.max_arrival_time && account.get_client().sink != nullptr) {
-    terms.arrival_time = terms.max_arrival_time;
-    return send_login_request(account.get_id(), terms);
-  }
-  on_account_lost(account, /*may_be_withdrawal=*/false);
 }
 
 // The sequencer gives a withdrawal to another gateway once the owner's channel has closed. End of
@@ -152,21 +194,6 @@ void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
     account.get_client().send_report({.type = ReportType::kAborted});
   }
   deactivate_account(account, AccountState::kMoved);
-}
-
-// A later login may have declared the held orders dead. The session's close can follow the
-// takeover.
-void Ownership::check_overtaken_login(Account& account, const Claim& claim,
-                                      const AcquireReply& grant) const {
-  const MonotonicTime now = context_.now.monotonic;
-  const bool is_conflict_earlier =
-      now - grant.conflict_age_ms * 1ms <= std::min(claim.login_time, claim.terms.min_request_time);
-  if (account.get_client().sink != nullptr && grant.previous_sequence > claim.login_sequence &&
-      now - claim.login_time > kLateGrantDelay && !is_conflict_earlier) {
-    account.get_client().send_report(
-        {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
-    account.abandon_held_orders();
-  }
 }
 
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
@@ -219,7 +246,7 @@ void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) 
 void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
   const Claim& claim = claims_.at(account.get_id());
   const Epoch epoch = event.get_body<EpochChange>().epoch;
-  if (claim.expected_epoch == Epoch{} || epoch <= claim.expected_epoch) {
+  if (epoch <= claim.expected_epoch) {
     return;
   }
   // The stream can overtake an acquire reply, so the event may be this account's own grant or
@@ -238,15 +265,18 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
 bool Ownership::may_have_missed_withdrawal(const Account& account) const {
   const MonotonicTime stream_time =
       context_.stream.get_gap_start_time().value_or(context_.now.monotonic);
-  return channel_reset_time_ >= claims_.at(account.get_id()).login_time &&
+  return channel_reset_time_ >= claims_.at(account.get_id()).start_time &&
          stream_time - *channel_reset_time_ < context_.config.login_timeout;
 }
 
 void Ownership::on_sequencer_reset() {
   channel_reset_time_ = context_.now.monotonic;
+  // A grant is in doubt, and a repeated request could take the account from a later owner.
+  for (const auto& [account_id, candidate] : candidates_) {
+    candidate.account.get_client().send_report({.type = ReportType::kAborted});
+  }
   accounts_.visit_current([this](Account& account) {
     if (claims_.at(account.get_id()).tag != 0) {
-      // The grant is in doubt, and a repeated request could take the account from a later owner.
       account.get_client().send_report({.type = ReportType::kAborted});
     } else if (account.has_withdrawals()) {
       reacquire_account(account);
@@ -266,22 +296,26 @@ void Ownership::schedule_kill_probe(const Account& account, bool has_waiting_req
 
 void Ownership::on_client_detached(Account& account) {
   if (account.get_state() != AccountState::kMoved && account.has_unsent_requests() &&
-      !std::exchange(claims_.at(account.get_id()).was_detached, true)) {
+      !std::exchange(get_claim(account).was_detached, true)) {
     account.broadcast_deferred_reductions();
   }
 }
 
 bool Ownership::has_detached_reductions(AccountId account_id) const {
   const Account* const account = accounts_.find_current(account_id);
-  return account != nullptr && account->has_unsent_requests() &&
-         claims_.at(account_id).was_detached;
+  const auto [first, last] = candidates_.equal_range(account_id);
+  return (account != nullptr && account->has_unsent_requests() &&
+          claims_.at(account_id).was_detached) ||
+         std::any_of(first, last, [](const auto& entry) {
+           return entry.second.claim.was_detached && entry.second.account.has_unsent_requests();
+         });
 }
 
 void Ownership::cancel_all_orders(Account& account) {
   const bool is_moved = account.get_state() == AccountState::kMoved;
   if (account.get_epoch() == Epoch{}) {
     if (!is_moved) {
-      claims_.at(account.get_id()).has_disconnected = true;
+      get_claim(account).has_disconnected = true;
     }
   } else if (is_moved) {
     delayed_cancels_.push_back({context_.now.monotonic + context_.config.login_timeout,
@@ -297,7 +331,7 @@ void Ownership::run_timers() {
     const auto [time, account_id] = kill_probes_.extract(kill_probes_.begin()).value();
     const auto entry = claims_.find(account_id);
     if (entry != claims_.end() && entry->second.probe_time == time) {
-      send_acquire_request(account_id);
+      send_acquire_request(*accounts_.find_current(account_id));
     }
   }
   for (; !delayed_cancels_.empty() && delayed_cancels_.front().send_time <= now;
@@ -306,39 +340,32 @@ void Ownership::run_timers() {
   }
 }
 
-AcquireRequest Ownership::start_request(AccountId account_id) {
-  Claim& claim = claims_.at(account_id);
+std::uint64_t Ownership::start_request(Claim& claim) {
   claim.tag = ++acquire_count_;
   claim.send_time = context_.now.monotonic;
   claim.probe_time = MonotonicTime::max();
-  return {.is_sessionless = claim.is_sessionless,
-          .uses_v3_rules = true,
-          .uses_grant_age = true,
-          .account_id = account_id,
-          .expected_epoch = claim.expected_epoch,
-          .tag = claim.tag};
+  return claim.tag;
 }
 
-void Ownership::send_login_request(AccountId account_id, const LoginTerms& terms) {
-  const Duration age = context_.now.monotonic - terms.arrival_time;
-  const LoginAcquireRequest request{
-      .has_early_requests = terms.early_request_sequence.has_value(),
-      .is_abandoned = terms.is_abandoned,
-      .is_resumable = terms.is_resumable,
-      .age_us = static_cast<std::uint32_t>(std::min<std::int64_t>(age / 1us, UINT32_MAX)),
-      .send_time = context_.now.wall,
-      .min_send_time = sequencer_clock_.get_min_time(context_.now.monotonic),
-      .acquire = start_request(account_id)};
-  if (terms.client_token == 0) {
-    sequencer_.send_message(request);
+void Ownership::send_login_request(Candidate& candidate) {
+  candidate.request.tag = start_request(candidate.claim);
+  sequencer_.send_message(candidate.request);
+}
+
+void Ownership::send_acquire_request(const Account& account) {
+  Claim& claim = claims_.at(account.get_id());
+  const std::uint64_t tag = start_request(claim);
+  if (account.get_client().sink == nullptr) {
+    sequencer_.send_message(AcquireRequest{.is_sessionless = true,
+                                           .account_id = account.get_id(),
+                                           .expected_epoch = claim.expected_epoch,
+                                           .tag = tag});
   } else {
-    sequencer_.send_message(
-        TokenAcquireRequest{.client_token = terms.client_token, .login = request});
+    sequencer_.send_message(RenewalRequest{.account_id = account.get_id(),
+                                           .expected_epoch = claim.expected_epoch,
+                                           .tag = tag,
+                                           .ordinal = claim.ordinal});
   }
-}
-
-void Ownership::send_acquire_request(AccountId account_id) {
-  sequencer_.send_message(start_request(account_id));
 }
 
 void Ownership::send_delayed_cancel(const DelayedCancel& cancel) {

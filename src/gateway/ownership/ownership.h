@@ -2,14 +2,15 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
 
 #include "gateway/account/account_table.h"
-#include "gateway/login/log_clock_bound.h"
+#include "gateway/account_port.h"
 #include "stream/client/stream_subscriber.h"
-#include "wire/sequencer_messages.h"
+#include "wire/login_messages.h"
 
 namespace kestrel::gateway {
 
@@ -22,10 +23,14 @@ class Ownership {
   Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
             ChannelClient& sequencer, StreamSubscriber& stream);
 
-  /// Starts a takeover. Of two logins, the one that arrived later gets the account: this gateway
-  /// orders its own, and the sequencer those of different gateways. The other's account has moved.
-  Account& acquire_account(AccountId account_id, ClientAddress client, bool cancel_on_disconnect,
-                           const LoginTerms& terms);
+  /// Starts the takeover of a login. Only the sequencer orders logins, so the account becomes
+  /// current at its grant, and any earlier session here continues until then. See
+  /// journal/login-order.md.
+  Account& request_account(AccountId account_id, Client& client, std::uint8_t account_index,
+                           bool cancel_on_disconnect, const LoginTerms& terms);
+  /// Starts a takeover for a withdrawal, on condition of `expected_epoch`. No account with this id
+  /// may be current.
+  Account& acquire_sessionless_account(AccountId account_id, Epoch expected_epoch);
   /// Returns an account that has moved without ever having been current.
   Account& add_moved_account(AccountId account_id, ClientAddress client);
   /// Destroys `account`.
@@ -35,21 +40,18 @@ class Ownership {
   /// that the epoch is still this gateway's. The session and its reports continue.
   void reacquire_account(Account& account);
 
-  void on_acquire_reply(const AcquireReply& reply, std::optional<Epoch> prior_epoch = std::nullopt);
+  void on_login_reply(const ConditionalLoginReply& reply);
+  void on_acquire_reply(const AcquireReply& reply);
   void on_ledger_loaded(Account& account, const AccountLedger& ledger);
   /// Handles a kEpochGranted or kAccountKilled event.
   void on_epoch_event(Account& account, const StreamEvent& event);
   void on_sequencer_reset();
-  void sample_sequencer_clock() {
-    sequencer_clock_.add_reading(sequencer_.get_log_time(), context_.now.monotonic);
-  }
 
   /// Schedules the next question to the sequencer whether a killed account has been reinstated.
   void schedule_kill_probe(const Account& account, bool has_waiting_requests);
 
-  /// Returns whether `epoch` lies between the first grant of the current `account` and its newest
-  /// grant or kill.
-  [[nodiscard]] bool is_session_epoch(const Account& account, Epoch epoch) const;
+  /// See AccountPort.
+  [[nodiscard]] bool has_other_owner(AccountId account_id, Epoch epoch) const;
 
   /// The client of `account`, which is not active, has disconnected or logged out.
   void on_client_detached(Account& account);
@@ -66,17 +68,15 @@ class Ownership {
   }
 
  private:
-  /// The state of a current account's acquire requests.
+  /// The state of the requests for an account that has not moved.
   struct Claim {
-    LoginTerms terms;
-    Epoch expected_epoch{};     // Condition of the next: the epoch, or the kill that followed it.
-    Epoch first_epoch{};        // 0 until the first grant.
-    std::uint64_t tag = 0;      // Of the request in flight; 0 for none.
-    Sequence login_sequence{};  // The stream was applied through it at `login_time`.
-    MonotonicTime login_time;   // No request of the session arrived earlier.
+    Epoch expected_epoch{};  // Condition of the next: the epoch, or the kill that followed it.
+    Epoch first_epoch{};     // 0 until the first grant.
+    LoginOrdinal ordinal{};  // Of its session's login.
+    std::uint64_t tag = 0;   // Of the request in flight; 0 for none.
+    MonotonicTime start_time;
     MonotonicTime send_time;
     MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
-    bool is_sessionless = false;
     bool cancel_on_disconnect = false;
     bool has_disconnected = false;  // Before the first grant.
     bool was_detached = false;      // See on_client_detached.
@@ -84,21 +84,35 @@ class Ownership {
     MonotonicTime killed_load_time;  // When the newest such load started.
   };
 
+  /// An account whose login the sequencer has yet to decide.
+  struct Candidate {
+    Account& account;
+    Client& client;
+    ConditionalLoginRequest request;
+    MonotonicTime input_time;  // See InputPosition.
+    Claim claim;
+  };
+  using Candidates = std::multimap<AccountId, Candidate>;
+
   struct DelayedCancel {
     MonotonicTime send_time;
     AccountId account_id{};
     Epoch epoch{};
   };
 
-  /// Returns whether the login of `owner`, a current account, supersedes one with `terms`.
-  [[nodiscard]] bool is_superseded(const LoginTerms& terms, const Account& owner) const;
-  /// Returns the claim's next request, which the caller must send.
-  [[nodiscard]] AcquireRequest start_request(AccountId account_id);
-  void send_login_request(AccountId account_id, const LoginTerms& terms);
-  void send_acquire_request(AccountId account_id);
-  void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
+  /// Returns the end if no candidate of `account_id` satisfies `predicate`.
+  Candidates::iterator find_candidate(AccountId account_id, const auto& predicate);
+  Candidates::iterator find_candidate(const Account& account);
+  /// `account` has not moved.
+  [[nodiscard]] Claim& get_claim(const Account& account);
+  /// Returns the tag of the claim's next request, which the caller must send.
+  [[nodiscard]] std::uint64_t start_request(Claim& claim);
+  void send_login_request(Candidate& candidate);
+  /// Returns whether the request has been repeated.
+  bool resolve_conflict(Candidate& candidate, LoginOrdinal conflict_ordinal);
+  void send_acquire_request(const Account& account);
+  void apply_reply(Account& account, Claim& claim, const AcquireReply& reply);
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
-  void on_login_refused(Account& account, LoginTerms& terms);
   void on_account_lost(Account& account, bool may_be_withdrawal);
   [[nodiscard]] bool may_have_missed_withdrawal(const Account& account) const;
   void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);
@@ -110,13 +124,14 @@ class Ownership {
   AccountTable& accounts_;
   ChannelClient& sequencer_;
   StreamSubscriber& stream_;
-  LogClockBound sequencer_clock_;
   std::uint64_t acquire_count_ = 0;
-  std::optional<MonotonicTime> channel_reset_time_;  // The sequencer channel's newest.
-  boost::unordered_flat_map<AccountId, Claim> claims_;
+  std::optional<MonotonicTime> channel_reset_time_;     // The sequencer channel's newest.
+  boost::unordered_flat_map<AccountId, Claim> claims_;  // Of the current accounts.
+  Candidates candidates_;
   std::set<std::pair<MonotonicTime, AccountId>> kill_probes_;
   std::deque<DelayedCancel> delayed_cancels_;  // Ordered by `send_time`.
   Metric& reacquire_count_;
+  Metric& conflict_count_;
   Metric& move_count_;
   Metric& kill_count_;
 };

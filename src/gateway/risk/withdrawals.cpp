@@ -75,8 +75,7 @@ void Withdrawals::acquire_if_unowned(const WithdrawalRequest& request) {
   if (account != nullptr) {
     ownership_.release_account(*account);
   }
-  account = &ownership_.acquire_account(request.account_id, {}, /*cancel_on_disconnect=*/false,
-                                        {.expected_epoch = request.epoch});
+  account = &ownership_.acquire_sessionless_account(request.account_id, request.epoch);
 }
 
 bool Withdrawals::decide_request(WaitingRequest& waiting) {

@@ -109,13 +109,58 @@ inline void Session::send_report(const auto& report) {
 }
 
 void Session::start(const LoginTerms& terms, const AccountIndexSet& excluded_indexes) {
-  expected_epoch_ = terms.expected_epoch;
+  terms_ = terms;
   day_number_ = context_.reference_data.get_market_state().day_number;
   report_market_phase(MarketPhase::kOpen);
   if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
     report_market_phase(MarketPhase::kClosed);
   }
-  open_accounts(terms, excluded_indexes);
+  open_accounts(excluded_indexes);
+}
+
+// An account that is bound after Login Accepted has no later point from which its orders are known
+// to follow the other login.
+ConflictAction Session::on_login_conflict(std::uint8_t account_index) {
+  if (is_accepted_ || state != SessionState::kOpen) {
+    return ConflictAction::kYieldAccount;
+  }
+  slots_[account_index].has_login_conflict = true;
+  if (has_client_left_) {
+    return ConflictAction::kApplyReductions;
+  }
+  return context_.transport.has_peer_closed(*connection_id) ? ConflictAction::kAwaitDisconnect
+                                                            : ConflictAction::kTakeAccount;
+}
+
+// A plain client may take the first packet for the answer to its login.
+void Session::on_login_decided(const std::optional<soup::Grant>& grant) {
+  --pending_grant_count_;
+  if (grant && terms_.numbering.run != 0 && !is_accepted_) {
+    soup::append_debug(grant_packets_, soup::encode_grant(*grant));
+  }
+  mark_dirty();
+}
+
+void Session::accept_login(ByteBuffer& output, std::uint64_t sequence_number) {
+  is_accepted_ = true;
+  for (Slot& slot : slots_) {
+    slot.has_login_conflict = false;
+  }
+  append_bytes(output, std::exchange(grant_packets_, {}));
+  soup::append_login_accepted(output, {name, sequence_number});
+}
+
+void Session::append_end_of_session(ByteBuffer& output) const {
+  if (is_login_disabled_ && terms_.numbering.run != 0) {
+    soup::append_debug(output, soup::kLoginDisabledText);
+  }
+  soup::append_packet(output, soup::PacketType::kEndOfSession);
+}
+
+void Session::on_resume(InputPosition input_position) {
+  terms_.input_position = input_position;
+  has_client_left_ = false;
+  may_have_unread_resends_ = true;
 }
 
 void Session::reject_request(const auto& request, RejectReason reason) {
@@ -153,7 +198,7 @@ void Session::dispatch_request(const Request& request) {
   }
   if (request.account_index >= slots_.size()) [[unlikely]] {
     if (request.account_index < context_.reference_data.find_login(username)->account_ids.size()) {
-      open_accounts(context_.estimate_request_terms(*this));
+      open_accounts();
     }
     if (request.account_index >= slots_.size()) {
       if constexpr (!kIsQuery) {
@@ -169,8 +214,11 @@ void Session::dispatch_request(const Request& request) {
   if constexpr (kIsQuery) {
     dispatch_query(slot, request);
   } else {
-    const ClientRequest converted = convert_request(request);
+    ClientRequest converted = convert_request(request);
     if (converted.type < RequestType::kCancel) {
+      if (slot.has_login_conflict) [[unlikely]] {
+        converted.refuse_order();
+      }
       if (has_previous_day_input) [[unlikely]] {
         return refuse_previous_day_request(slot, request);
       }
@@ -244,6 +292,9 @@ void Session::on_heartbeat() {
 // The client may have logged in elsewhere, and been told there that its requests are dead. A
 // takeover that completes after that one must not revive them.
 void Session::on_disconnect() {
+  if (std::exchange(has_client_left_, true)) {
+    return;
+  }
   submit_deferred_queries();
   for (const Slot& slot : slots_) {
     if (cancel_on_disconnect_ || !context_.accounts.is_active(*slot.account)) {
@@ -258,12 +309,16 @@ void Session::on_disconnect() {
   }
 }
 
-// The session may outlast this call, and a later approval would pass the engines' control check.
 void Session::on_login_disabled() {
+  is_login_disabled_ = true;
+  reject_held_orders();
+  request_close(SessionState::kEnding);
+}
+
+void Session::reject_held_orders() {
   for (const Slot& slot : slots_) {
     context_.accounts.reject_held_requests(*slot.account);
   }
-  request_close(SessionState::kEnding);
 }
 
 void Session::on_market_changed(MarketState market) {
@@ -375,13 +430,6 @@ inline void Session::encode_report(const ClientReport& report) {
       return on_account_moved(report.account_index);
     case ReportType::kAborted:
       return request_close(SessionState::kAborted);
-    case ReportType::kOvertaken:
-      // That login's end marker declared this session's requests dead. A client with a cursor
-      // normally sends none before its own marker, and a disconnect has left only the cancels.
-      if (connection_id && (mode_ != RecoveryMode::kCursor || report.code != 0)) {
-        abort("the account changed while this login was delayed");
-      }
-      return;
     case ReportType::kFenced:
     case ReportType::kReplayed:
       return;
@@ -429,9 +477,9 @@ void Session::record_unbound_id(std::size_t account_index, const ClientRequest& 
   }
 }
 
-void Session::open_accounts(LoginTerms terms, const AccountIndexSet& excluded_indexes) {
+void Session::open_accounts(const AccountIndexSet& excluded_indexes) {
   const Login& login = *context_.reference_data.find_login(username);
-  const std::size_t account_count = expected_epoch_ == Epoch{} ? login.account_ids.size() : 1;
+  const std::size_t account_count = terms_.expected_epoch == Epoch{} ? login.account_ids.size() : 1;
   for (std::size_t index = slots_.size(); index < account_count; ++index) {
     Slot& slot = slots_.emplace_back();
     if (mode_ != RecoveryMode::kCursor) {
@@ -439,10 +487,15 @@ void Session::open_accounts(LoginTerms terms, const AccountIndexSet& excluded_in
       slot.max_resent_id = slot.recovery->get_max_resent_id();
       ++recovering_count_;
     }
-    terms.is_excluded = excluded_indexes[index];
-    slot.account = &context_.accounts.open_account(login.account_ids[index],
-                                                   {this, static_cast<std::uint8_t>(index)},
-                                                   cancel_on_disconnect_, terms);
+    const AccountId account_id = login.account_ids[index];
+    const auto account_index = static_cast<std::uint8_t>(index);
+    if (excluded_indexes[index]) {
+      slot.account = &context_.accounts.open_moved_account(account_id, {this, account_index});
+    } else {
+      ++pending_grant_count_;
+      slot.account = &context_.accounts.open_account(account_id, *this, account_index,
+                                                     cancel_on_disconnect_, terms_);
+    }
     if (const auto entry = max_unbound_ids_.extract(index)) {
       slot.max_received_id = entry.mapped();
       context_.accounts.mark_order_id_used(*slot.account, entry.mapped());

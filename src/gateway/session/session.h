@@ -1,8 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -32,9 +30,6 @@ enum class RecoveryMode : std::uint8_t {
   kPlain,   // See PlainRecovery.
 };
 
-/// Indexed by UserRefIdx.
-using AccountIndexSet = std::bitset<kMaxAccountsPerLogin>;
-
 class Session;
 struct DirtyTag;
 
@@ -42,11 +37,10 @@ struct SessionContext {
   const ClockReading& now;
   const ReferenceData& reference_data;
   AccountPort& accounts;
+  ConnectionTransport& transport;
   WorkList<Session, DirtyTag>& dirty_sessions;
   ReportMemory& report_memory;
   std::size_t window_bytes = 0;
-  /// Dates the request that a session is handling, as a login with that request behind it.
-  std::function<LoginTerms(const Session&)> estimate_request_terms;
 };
 
 /// The OUCH side of a SoupBinTCP session: decodes requests for the login's accounts, and encodes
@@ -56,15 +50,25 @@ class Session final : public Client, public ListHook<DirtyTag> {
   Session(const SessionContext& context, soup::SessionName session_name,
           const Credential& credential);
 
-  /// Reports the market's phase, and takes the login's accounts. With an expected epoch, it takes
-  /// only the first, and ends instead if that has had a later owner. The accounts of
-  /// `excluded_indexes` keep their owners, and count as moved.
+  /// Reports the market's phase, and requests the login's accounts; with an expected epoch, only
+  /// the first. The accounts of `excluded_indexes` keep their owners, and count as moved.
   void start(const LoginTerms& terms, const AccountIndexSet& excluded_indexes);
+  [[nodiscard]] bool has_pending_grants() const { return pending_grant_count_ > 0; }
+  /// Returns whether it refuses the orders of some account until accept_login.
+  [[nodiscard]] bool has_login_conflict() const {
+    return std::ranges::any_of(slots_, &Slot::has_login_conflict);
+  }
+  /// Appends Login Accepted to `output`, behind any grant packets that are due.
+  void accept_login(ByteBuffer& output, std::uint64_t sequence_number);
+  void append_end_of_session(ByteBuffer& output) const;
+  /// An account that is bound later is requested with it.
+  void set_input_position(InputPosition position) { terms_.input_position = position; }
+
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_heartbeat();
   void enable_move_reports() { reports_moves_ = true; }
-  void on_resume() { may_have_unread_resends_ = true; }
+  void on_resume(InputPosition input_position);
   /// Continues the replays that wait for the client to read, and a postponed start of day.
   void on_output_written() {
     if (is_day_start_due) [[unlikely]] {
@@ -74,11 +78,15 @@ class Session final : public Client, public ListHook<DirtyTag> {
       continue_replays();
     }
   }
+  /// The client has disconnected or logged out. A repeat has no effect until on_resume.
   void on_disconnect();
   void on_login_disabled();
+  /// The session may outlast a change of its login, and a later approval would pass the engines'
+  /// control check.
+  void reject_held_orders();
   /// A client resends its unanswered requests after a resume, so it must have seen the day start.
   [[nodiscard]] bool can_resume_at(std::uint64_t sequence_number) const {
-    return state == SessionState::kOpen && !is_day_start_due &&
+    return is_accepted_ && state == SessionState::kOpen && !is_day_start_due &&
            sequence_number > day_start_sequence_number_;
   }
   void on_market_changed(MarketState market);
@@ -92,6 +100,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_report(const ClientReport& report) override;
   void on_query_answer(ouch::AccountQueryResponse answer) override;
   bool request_output_capacity(std::uint8_t account_index) override;
+  ConflictAction on_login_conflict(std::uint8_t account_index) override;
+  void on_login_decided(const std::optional<soup::Grant>& grant) override;
 
   /// Requests that the next flush writes the backlog and applies `state`.
   void mark_dirty() { context_.dirty_sessions.add(*this); }
@@ -104,11 +114,12 @@ class Session final : public Client, public ListHook<DirtyTag> {
   [[nodiscard]] bool has_moved_account() const {
     return std::ranges::any_of(slots_, &Slot::is_moved);
   }
+  [[nodiscard]] bool is_login_disabled() const { return is_login_disabled_; }
   [[nodiscard]] RecoveryMode get_mode() const { return mode_; }
   /// Returns null unless abort was called.
   [[nodiscard]] const char* get_abort_cause() const { return abort_cause_; }
 
-  // SessionServer's share.
+  // SessionTable's share.
   ReportLog reports;
   std::optional<ConnectionId> connection_id;
   SessionState state = SessionState::kOpen;
@@ -124,6 +135,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
     OrderId max_resent_id{};        // A copy of the recovery's, for the order path.
     OrderId max_received_id{};      // Since the market open.
     OrderId max_previous_day_id{};  // No higher id was used on the previous day.
+    bool has_login_conflict = false;
     bool is_moved = false;
     bool is_move_due = false;                 // The client has not been told of the move.
     std::unique_ptr<PlainRecovery> recovery;  // Null for a client with a cursor.
@@ -138,8 +150,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void refuse_previous_day_request(const Slot& slot, const auto& request);
   /// Keeps a resend of the rejected `request` from being accepted once `account_index` is bound.
   void record_unbound_id(std::size_t account_index, const ClientRequest& request);
-  /// Takes the accounts of the login that this session does not have yet.
-  void open_accounts(LoginTerms terms, const AccountIndexSet& excluded_indexes = {});
+  /// Requests the accounts of the login that this session does not have yet.
+  void open_accounts(const AccountIndexSet& excluded_indexes = {});
   void on_account_moved(std::size_t account_index);
   void report_move(Slot& slot);
   void report_market_phase(MarketPhase phase);
@@ -166,12 +178,17 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
-  Epoch expected_epoch_{};
+  std::uint16_t pending_grant_count_ = 0;
+  bool is_accepted_ = false;  // Login Accepted has been queued once.
+  bool has_client_left_ = false;
+  bool is_login_disabled_ = false;
   SessionContext context_;
   std::vector<Slot> slots_;                      // Indexed by UserRefIdx.
   std::vector<std::uint8_t> waiting_indexes_;    // Of the replays that wait for output capacity.
   std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
   const char* abort_cause_ = nullptr;
+  LoginTerms terms_;
+  ByteBuffer grant_packets_;  // Until Login Accepted.
   std::vector<ouch::AccountQuery> deferred_queries_;
   /// Today's highest rejected id for each UserRefIdx without a slot.
   std::map<std::size_t, OrderId> max_unbound_ids_;

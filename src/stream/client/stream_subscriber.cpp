@@ -93,12 +93,14 @@ void StreamSubscriber::apply_reference_event(const StreamEvent& event) {
 void StreamSubscriber::dispatch_events(EventSpan events, Sequence last) {
   retention_.append_events(events);
   for (const StreamEvent& event : events) {
-    if (!is_in_partition(event, gateway_id_)) {
+    if (event.type == EventType::kTradeReport) [[likely]] {
+      if (is_in_partition(event, gateway_id_)) {
+        reports_.push_back(event);
+      }
       continue;
     }
-    if (event.type == EventType::kTradeReport) [[likely]] {
-      reports_.push_back(event);
-    } else {
+    last_control_sequence_ = event.sequence;
+    if (is_in_partition(event, gateway_id_)) {
       flush_reports();
       deliver_events({&event, 1});
     }

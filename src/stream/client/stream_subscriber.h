@@ -61,6 +61,9 @@ class StreamSubscriber {
   [[nodiscard]] const std::optional<Error>& get_error() const { return receiver_.get_error(); }
   /// Never decreases.
   [[nodiscard]] Sequence get_applied_sequence() const { return partition_.applied_sequence; }
+  /// Returns the sequence of the newest applied event that is not a trade report, in any partition.
+  /// A join skips such events without raising it.
+  [[nodiscard]] Sequence get_last_control_sequence() const { return last_control_sequence_; }
   /// See has_missed_executions.
   [[nodiscard]] std::uint8_t get_cursor_generation() const {
     return execution_loader_.get_cursor_generation();
@@ -149,6 +152,7 @@ class StreamSubscriber {
   StreamReceiver receiver_;
   BarrierClient barrier_client_;
   PartitionState partition_;
+  Sequence last_control_sequence_{};
   ReferenceData reference_data_;
   TradingDay trading_day_;
   EventRing retention_;

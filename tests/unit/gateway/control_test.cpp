@@ -158,8 +158,8 @@ TEST_F(ControlTest, SlowGrantDoesNotRefillTheBucketTwice) {
     return source == kGateway0 && destination.role == Role::kSequencer &&
            kind == MessageKind::kChannel;
   });
-  TestClient second = start_session();
-  second.receive_packets(500ms);
+  TestClient second = connect_client(make_login("TRADER"));
+  EXPECT_THAT(second.receive_packets(500ms), IsEmpty());
   first.execute_requests(make_buy(1, 1), make_buy(2, 1), make_buy(3, 1), make_buy(4, 1));
   get_cluster().set_delay_filter({});
   second.execute_requests(ouch::AccountQuery{});
@@ -253,16 +253,15 @@ TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersAndUsesUpNo
     return source == kGateway1 && destination.role == Role::kSequencer &&
            kind == MessageKind::kChannel;
   });
-  TestClient client = start_session("TRADER", 1);  // A login after the roll would wait for it.
-  client.send_requests(ouch::AccountQuery{.is_restated = true});
+  // A login after the roll would wait for it.
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{.is_restated = true}), IsEmpty());
   get_cluster().set_delay_filter(select_stream(kGateway1));
   roll_day();
-  soup::LoginRequest login = make_login("TRADER");
-  login.session_name = soup::kConditionalSessionName;  // Any other would supersede `client`.
-  login.sequence_number = 1;
-  connect_client(login).execute_requests(make_buy(1, 1), make_buy(2, 1));
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
   get_cluster().set_drop_filter({});
-  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("open 1 1", "open 2 1"));
+  EXPECT_THAT(client.receive_packets(100ms),
+              ElementsAre("login 1", "event S", "open 1 1", "open 2 1"));
   EXPECT_THAT(
       client.execute_requests(make_cancel(1), make_buy(500, 1), ouch::MassCancel{OrderId{501}}),
       UnorderedElementsAre("canceled 1 1 U", "rejected 500 stale_control", "canceled 2 1 U",

@@ -301,8 +301,8 @@ TEST_F(PlainClientTest, OrderOfAnAbandonedLoginStaysDead) {
       return source == kGateway0 && destination.role == Role::kSequencer &&
              kind != MessageKind::kBarrierRequest;
     });
-    TestClient abandoned = start_session();
-    abandoned.send_requests(make_buy(1, 1));
+    TestClient abandoned = connect_client(make_login("TRADER"));
+    EXPECT_THAT(abandoned.execute_requests(make_buy(1, 1)), IsEmpty());
     if (is_disconnect_lost) {
       get_cluster().run_for(100ms);
     } else {

@@ -96,7 +96,7 @@ TEST_F(TakeoverTest, OvertakenLoginSendsNoOrderWhileItsSessionWaitsForAFlush) {
     return source == kGateway0 && destination.role == Role::kSequencer &&
            kind == MessageKind::kChannel;
   });
-  TestClient delayed = start_session();
+  TestClient delayed = connect_client(make_login("TRADER"));
   delayed.send_requests(make_buy(1, 1));
   get_cluster().run_for(100ms);
   start_session("TRADER", 1).execute_requests(ouch::AccountQuery{});
@@ -105,7 +105,8 @@ TEST_F(TakeoverTest, OvertakenLoginSendsNoOrderWhileItsSessionWaitsForAFlush) {
   get_cluster().run_for(20ms);
   get_cluster().get_gateway(0).is_flush_paused = false;
   EXPECT_EQ(get_metric("gateway_orders_approved_total"), 0);
-  EXPECT_THAT(delayed.receive_packets(), testing::Contains("closed"));
+  EXPECT_THAT(delayed.receive_packets(),
+              ElementsAre("login 1", "event S", "rejected 1 unavailable"));
 }
 
 TEST_F(TakeoverTest, LaterOfTwoRacingLoginsWins) {
@@ -113,9 +114,11 @@ TEST_F(TakeoverTest, LaterOfTwoRacingLoginsWins) {
   TestClient second = connect_client(make_login("TRADER"), 1);
   first.send_requests(make_buy(1, 10));
   EXPECT_THAT(second.execute_requests(make_buy(2, 10, 100, kEngine1Symbol)),
-              ElementsAre("login 1", "event S", "accepted 2 10"));
+              ElementsAre("login 1", "event S", "open 1 10", "rejected 2 unavailable"));
   EXPECT_THAT(first.receive_packets(),
-              ElementsAre("login 1", "event S", "rejected 1 stale_epoch", "Z", "closed"));
+              ElementsAre("login 1", "event S", "accepted 1 10", "Z", "closed"));
+  EXPECT_THAT(second.execute_requests(make_buy(3, 10, 100, kEngine1Symbol)),
+              ElementsAre("rejected 3 insufficient_balance"));
 }
 
 TEST_F(TakeoverTest, MoveWithinOneGatewayLeavesTheSessionsOtherAccount) {
@@ -190,7 +193,7 @@ TEST_F(TakeoverTest, SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt) {
     return source == kGateway0 && destination.role == Role::kSequencer &&
            kind != MessageKind::kBarrierRequest;
   });
-  TestClient acquiring = start_session();
+  TestClient acquiring = connect_client(make_login("TRADER"));
   get_cluster().run_for(2 * config.channel.timeout);
   get_cluster().set_drop_filter({});
   EXPECT_THAT(acquiring.receive_packets(200ms), ElementsAre("closed"));

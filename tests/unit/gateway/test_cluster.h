@@ -20,8 +20,6 @@ struct TestSocket {
   ByteBuffer received;  // Written by the gateway and not yet read by the client.
   std::size_t capacity = SIZE_MAX;
   std::size_t write_count = 0;
-  Duration input_age{};
-  Duration connection_age{};
   bool is_recording = true;  // Otherwise written bytes are discarded.
   bool is_paused = false;
   bool is_closed = false;
@@ -34,12 +32,7 @@ struct TestSockets final : ConnectionTransport {
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     sockets.at(to_underlying(connection_id)).is_paused = is_paused;
   }
-  Duration get_connection_age(ConnectionId connection_id) override {
-    return sockets.at(to_underlying(connection_id)).connection_age;
-  }
-  Duration get_input_age(ConnectionId connection_id) override {
-    return sockets.at(to_underlying(connection_id)).input_age;
-  }
+  bool has_pending_connections() override { return is_accept_queue_blocked; }
   bool has_unread_input(ConnectionId connection_id) override {
     return sockets.at(to_underlying(connection_id)).has_unread_input;
   }
@@ -49,6 +42,7 @@ struct TestSockets final : ConnectionTransport {
   void close(ConnectionId connection_id) override;
 
   std::deque<TestSocket> sockets;  // Indexed by ConnectionId.
+  bool is_accept_queue_blocked = false;
 };
 
 /// Two gateways and their real peers in one thread, on a simulated clock and a lossless network.

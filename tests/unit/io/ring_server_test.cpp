@@ -86,6 +86,14 @@ TEST_F(RingServerTest, PausedConnectionDeliversNothingUntilResumed) {
   EXPECT_EQ(serve_clients(), "order");
 }
 
+TEST_F(RingServerTest, ReportsAPendingConnectionUntilItIsDelivered) {
+  EXPECT_FALSE(server_->has_pending_connections());
+  client_.connect(0);
+  EXPECT_TRUE(server_->has_pending_connections());
+  EXPECT_EQ(serve_clients(), "[connect]");
+  EXPECT_FALSE(server_->has_pending_connections());
+}
+
 TEST_F(RingServerTest, ReportsUnreadInputUntilItIsDelivered) {
   connect_client();
   client_.write(to_payload("order"));

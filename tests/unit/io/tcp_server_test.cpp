@@ -97,13 +97,12 @@ TEST_P(TcpServerTest, ReportsDisconnectAfterFailedWrite) {
   EXPECT_TRUE(serve_until([&] { return disconnect_count_ == 1; }));
 }
 
-TEST_P(TcpServerTest, ReportsASingleInputSegmentUntilTheSecondWrite) {
-  const FileDescriptor client = connect_client();
-  for (const std::size_t write_count : {1U, 2U}) {
-    ASSERT_EQ(write_socket(client, to_payload("a")), 1);
-    ASSERT_TRUE(serve_until([&] { return received_[kFirstId].size() == write_count; }));
-    EXPECT_EQ(server_->has_single_input_segment(kFirstId), write_count == 1);
-  }
+TEST_P(TcpServerTest, ReportsAPendingConnectionUntilItIsDelivered) {
+  EXPECT_FALSE(server_->has_pending_connections());
+  const FileDescriptor client = start_client();
+  ASSERT_TRUE(wait_until([&] { return server_->has_pending_connections(); }));
+  ASSERT_TRUE(serve_until([&] { return connect_count_ == 1; }));
+  EXPECT_FALSE(server_->has_pending_connections());
 }
 
 TEST_P(TcpServerTest, BoundsEachConnectionsShareOfBatch) {

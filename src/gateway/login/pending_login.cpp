@@ -1,0 +1,67 @@
+#include "gateway/login/pending_login.h"
+
+#include <charconv>
+#include <string_view>
+
+#include "wire/ouch.h"
+
+namespace kestrel::gateway {
+namespace {
+
+bool is_cancel(const ouch::Request& request) {
+  return std::holds_alternative<ouch::CancelOrder>(request) ||
+         std::holds_alternative<ouch::ModifyOrder>(request) ||
+         std::holds_alternative<ouch::MassCancel>(request);
+}
+
+/// Returns 0 unless `text` is a hexadecimal number.
+std::uint64_t parse_client_token(std::string_view text) {
+  std::uint64_t token = 0;
+  return std::from_chars(text.begin(), text.end(), token, 16).ptr == text.end() ? token : 0;
+}
+
+/// Skips each list item that is not a UserRefIdx.
+AccountIndexSet parse_account_indexes(std::string_view text) {
+  AccountIndexSet indexes;
+  while (!text.empty()) {
+    const std::string_view item = text.substr(0, text.find(','));
+    text.remove_prefix(std::min(item.size() + 1, text.size()));
+    std::uint8_t index = 0;
+    const auto result = std::from_chars(item.begin(), item.end(), index);
+    if (result.ec == std::errc{} && result.ptr == item.end()) {
+      indexes.set(index);
+    }
+  }
+  return indexes;
+}
+
+}  // namespace
+
+void PendingLogin::add_early_packet(const soup::Packet& packet) {
+  soup::append_packet(early_packets, packet.type, packet.payload);
+  if (packet.type == soup::PacketType::kUnsequencedData) {
+    if (const auto early_request = ouch::decode_request(packet.payload)) {
+      has_cancel |= is_cancel(*early_request);
+      has_order_id |= !std::holds_alternative<ouch::AccountQuery>(*early_request);
+    }
+  } else if (packet.type == soup::PacketType::kLogoutRequest) {
+    has_logout_after_cancel = has_cancel;
+  } else if (packet.type == soup::PacketType::kDebug) {
+    const std::string_view text{reinterpret_cast<const char*>(packet.payload.data()),
+                                packet.payload.size()};
+    if (text.starts_with(soup::kClientTokenPrefix) && !client_token) {
+      client_token = parse_client_token(text.substr(soup::kClientTokenPrefix.size()));
+    } else if (text.starts_with(soup::kExcludeAccountsPrefix) && !excluded_indexes) {
+      excluded_indexes = parse_account_indexes(text.substr(soup::kExcludeAccountsPrefix.size()));
+    }
+  }
+}
+
+LoginTerms PendingLogin::make_terms() const {
+  return {.input_position = input_position,
+          .expected_epoch = is_conditional() ? Epoch{request.sequence_number} : Epoch{},
+          .client_token = client_token.value_or(0),
+          .numbering = numbering.value_or(soup::NumberedLogin{})};
+}
+
+}  // namespace kestrel::gateway

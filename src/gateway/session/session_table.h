@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "gateway/session/connection_table.h"
+
+namespace kestrel::gateway {
+
+/// Owns the sessions, from the admission of their login to their end: Login Accepted, resume,
+/// logout, expiry and drain, and the memory of their reports.
+class SessionTable {
+ public:
+  SessionTable(ServerContext& context, ConnectionTable& connections, std::uint64_t nonce);
+
+  /// Starts the session that `login` requests, or resumes it, and attaches the login's connection.
+  /// Returns null if the request cannot be served.
+  Session* open_session(const PendingLogin& login, const Login& credentials);
+  /// `session` has lost its client. It can be resumed until `resume_timeout`.
+  void detach_session(Session& session);
+  /// May destroy `connection`, whose further input is to be ignored.
+  void on_logout_request(Connection& connection);
+
+  [[nodiscard]] bool has_session(const soup::SessionName& name) const {
+    return sessions_.contains(name);
+  }
+  [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
+  [[nodiscard]] bool is_accepting_logins() const { return !is_draining_ && !is_isolated_; }
+  /// While draining, a login closes its connection and sessions are ended one at a time, so
+  /// that their clients move to other gateways.
+  void set_draining(bool is_draining);
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  /// As a drain, but all sessions end at once, because none of them can trade.
+  void set_isolated(bool is_isolated);
+  void abort_sessions();
+
+  /// Ends the sessions of a disabled login, and reports the market's close and open.
+  void on_reference_event(const StreamEvent& event);
+  /// The reference events that follow are the newest of a skipped range.
+  void on_stream_reset() { rejoin_sequence_ = context_.stream.get_applied_sequence(); }
+
+  /// Writes the backlogs whose connections are ready, and closes the sessions that requested it.
+  void flush_sessions();
+  [[nodiscard]] bool has_dirty_sessions() const { return !dirty_sessions_.is_empty(); }
+  [[nodiscard]] bool has_pending_logouts() const { return !pending_logouts_.is_empty(); }
+
+  void run_timers();
+  /// Excludes a pause of this process from the resume windows.
+  void skip_pause(Duration duration);
+
+ private:
+  Session* start_session(const PendingLogin& login, const Login& credentials);
+  Session* resume_session(const PendingLogin& login);
+  static void attach_session(Connection& connection, Session& session);
+  void accept_login(Connection& connection, std::uint64_t sequence_number);
+  /// Accepts the login of `connection` if it is complete. Returns false if it has destroyed the
+  /// connection or detached it.
+  bool continue_login(Connection& connection);
+  void leave_session(Connection& connection);
+  void continue_logout(Connection& connection);
+
+  void on_credential_changed(const StreamEvent& event);
+  void on_market_changed(MarketState market);
+
+  void flush_session(Session& session);
+  void end_session(Session& session);
+  void divide_history();
+  void end_largest_session();
+  void expire_sessions();
+  void drain_next_session();
+
+  ServerContext& context_;
+  const ClockReading& now_ = context_.now;
+  ConnectionTable& connections_;
+  bool is_draining_ = false;
+  bool is_isolated_ = false;
+  MonotonicTime memory_check_time_;
+  MonotonicTime history_division_time_;
+  MonotonicTime drain_time_;  // Of the next session.
+  std::uint64_t session_number_;
+  Sequence rejoin_sequence_{};
+  ReportMemory report_memory_;
+  WorkList<Session, DirtyTag> dirty_sessions_;
+  WorkList<Connection, LogoutTag> pending_logouts_;
+  std::map<soup::SessionName, Session> sessions_;
+  std::deque<std::pair<MonotonicTime, soup::SessionName>> resume_deadlines_;
+  Metric& session_count_;
+  Metric& resume_count_;
+  Metric& slow_reader_count_;
+};
+
+}  // namespace kestrel::gateway
