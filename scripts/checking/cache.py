@@ -12,26 +12,24 @@ from pathlib import Path
 from . import ROOT_DIRECTORY
 
 CACHE_DIRECTORY = Path(os.environ.get("KESTREL_RESULT_CACHE") or Path.home() / ".cache/kestrel")
-# Has the version of every installed compiler, tool, library and system header.
-PACKAGE_DATABASE = Path("/var/lib/dpkg/status")
-
-
-@functools.lru_cache(maxsize=None)
-def hash_file_version(path: Path, modification_time: int) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def hash_file(path: Path) -> str:
-    return hash_file_version(path, path.stat().st_mtime_ns)
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+@functools.cache
+def hash_installed_packages() -> str:
+    """Hash the version of every compiler, tool, library and system header."""
+    return hash_file(Path("/var/lib/dpkg/status"))
 
 
 def compute_key(arguments: Iterable[str], paths: Iterable[Path]) -> str:
     """Hash the inputs of a check. The location of the checkout is not one of them."""
-    all_paths = {*paths, PACKAGE_DATABASE, Path(__file__)}
-    files = {str(path).removeprefix(str(ROOT_DIRECTORY)): hash_file(path) for path in all_paths}
+    files = {str(path).removeprefix(str(ROOT_DIRECTORY)): hash_file(path)
+             for path in [*paths, Path(__file__)]}
     portable_arguments = [argument.replace(str(ROOT_DIRECTORY), "") for argument in arguments]
-    text = json.dumps([portable_arguments, files], sort_keys=True)
+    text = json.dumps([portable_arguments, files, hash_installed_packages()], sort_keys=True)
     return hashlib.sha256(text.encode()).hexdigest()
 
 

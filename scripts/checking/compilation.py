@@ -52,7 +52,7 @@ def scan_dependencies(units: list[TranslationUnit]) -> dict[TranslationUnit, set
         json.dump([unit.make_database_entry() for unit in units], database)
         database.flush()
         output = subprocess.run(
-            ["clang-scan-deps-19", "-format=experimental-full", "-j", str(CPU_COUNT),
+            ["clang-scan-deps-22", "-format=experimental-full", "-j", str(CPU_COUNT),
              "-compilation-database", database.name], check=True, stdout=subprocess.PIPE).stdout
     paths = {}
     for scanned_unit in json.loads(output)["translation-units"]:

@@ -2,8 +2,11 @@
 
 import argparse
 import os
+import re
+import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -14,6 +17,7 @@ from . import ROOT_DIRECTORY
 from .cache import CacheEntry
 
 LOG_DIRECTORY = ROOT_DIRECTORY / "build" / "logs"
+INTERRUPTED = threading.Event()
 
 
 @dataclass(frozen=True)
@@ -66,18 +70,28 @@ def run_command(stage: Stage, log_path: Path) -> StageResult:
                        usage.ru_utime + usage.ru_stime)
 
 
+def select_log_lines(log_path: Path, result: StageResult) -> list[str]:
+    """Return the output of a failure, or the summary of a pass, without Ninja's progress."""
+    lines = [line for line in log_path.read_text(errors="replace").splitlines()
+             if not re.match(r"\[\d+/\d+\] ", line)]
+    if result.is_success:
+        return [line for line in lines[-20:] if re.search(r"^\d+%? .*(passed|caught)", line)]
+    return lines
+
+
 def run_stage(stage: Stage, earlier_results: dict[str, Future[StageResult]]) -> StageResult:
     """Wait for those prerequisites and predecessors that are selected, then run `stage`."""
     def select_results(names: Sequence[str]) -> list[Future[StageResult]]:
         return [earlier_results[name] for name in names if name in earlier_results]
 
     wait(select_results(stage.predecessors))
-    if not all(future.result().is_success for future in select_results(stage.prerequisites)):
+    is_ready = all(future.result().is_success for future in select_results(stage.prerequisites))
+    if not is_ready or INTERRUPTED.is_set():
         return StageResult("SKIPPED")
     log_path = LOG_DIRECTORY / f"{stage.name}.log"
     result = run_command(stage, log_path)
-    output = "" if result.is_success else f"\n{log_path.read_text(errors='replace')}"
-    print(f"{stage.name}: {result.status} after {result.elapsed_seconds:.0f} s{output}", flush=True)
+    print(f"{stage.name}: {result.status} after {result.elapsed_seconds:.0f} s",
+          *select_log_lines(log_path, result), sep="\n", flush=True)
     return result
 
 
@@ -114,4 +128,6 @@ def run_gate(program_name: str, description: str, stages: Sequence[Stage]) -> in
     for stage in reversed(stages):
         if stage.name in selected_names:
             selected_names.update(stage.prerequisites)
+    # The terminal also sends SIGINT to the running stages. No other stage may start then.
+    signal.signal(signal.SIGINT, lambda *_: INTERRUPTED.set())
     return run_stages([stage for stage in stages if stage.name in selected_names])

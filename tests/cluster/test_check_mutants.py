@@ -6,6 +6,7 @@ import types
 
 import pytest
 
+from checking import cache
 from support.cluster import REPOSITORY_DIRECTORY
 
 # The arguments of a mutant's simulator are --seed N --only CHECK.
@@ -18,12 +19,11 @@ CRASH = "kill -KILL $$"
     ("", f'[ "$2" != 2 ] || {CRASH}; {FAIL_FROM_SEED_3}', 1, "the simulator exited before"),
     (CRASH, FAIL_FROM_SEED_3, 1, "seed 3 fails without the mutant too"),
 ], ids=["no_crash", "mutant_crash", "original_crash"])
-def test_simulator_crash_fails_the_run(monkeypatch, capsys, original_script, mutant_script,
-                                       expected_exit_code, expected_text):
-    def write_simulator(tree, sources):
-        tree.mkdir()
-        path = tree / "simulator"
-        path.write_text(f"#!/bin/sh\n{mutant_script if sources else original_script}\n")
+def test_simulator_crash_fails_the_run(monkeypatch, capsys, tmp_path, original_script,
+                                       mutant_script, expected_exit_code, expected_text):
+    def write_simulator(directory, script):
+        path = directory / "simulator"
+        path.write_text(f"#!/bin/sh\n{script}\n")
         path.chmod(0o700)
         return path
 
@@ -31,7 +31,11 @@ def test_simulator_crash_fails_the_run(monkeypatch, capsys, original_script, mut
     module.__file__ = str(REPOSITORY_DIRECTORY / "scripts/check-mutants")
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
     importlib.machinery.SourceFileLoader(module.__name__, module.__file__).exec_module(module)
-    module.build_simulator = write_simulator
+    module.SIMULATOR = write_simulator(tmp_path, original_script)
+    module.build_original = lambda: module.OriginalBuild({}, [])
+    module.build_mutant = lambda _, __, directory: write_simulator(directory, mutant_script)
+    monkeypatch.setattr(cache, "CACHE_DIRECTORY", tmp_path / "cache")
     monkeypatch.setattr(sys, "argv", ["check-mutants", "--mutant", "ignore_stream_silence"])
-    assert module.main() == expected_exit_code
-    assert expected_text in capsys.readouterr().out
+    for _ in range(2):  # The second run has the cache of the first.
+        assert module.main() == expected_exit_code
+        assert expected_text in capsys.readouterr().out

@@ -1,0 +1,42 @@
+"""The complete gate: every check except ThreadSanitizer, the fuzzer and the larger models."""
+
+import sys
+
+from . import CPU_COUNT, ROOT_DIRECTORY
+from .stages import Stage, make_pytest_command, run_gate
+
+# Each pytest worker runs a whole cluster.
+WORKER_COUNT = (CPU_COUNT + 3) // 4
+MODEL_PATHS = [ROOT_DIRECTORY / "scripts/check-models", *ROOT_DIRECTORY.glob("models/*")]
+
+
+def make_ctest_command(directory: str) -> list[str]:
+    return ["ctest", "--test-dir", directory, "--parallel", str(CPU_COUNT), "--output-on-failure",
+            "--no-tests=error"]
+
+
+# The stages with real processes and timeouts run one at a time. The background stages get the CPU
+# time that those leave, and after the build at most two run at a time, which bounds the memory.
+STAGES = [
+    Stage("build", ["scripts/build", "all"]),
+    Stage("lint", ["scripts/lint"], is_background=True),
+    Stage("models", ["scripts/check-models"], is_background=True, input_paths=MODEL_PATHS),
+    Stage("unit", make_ctest_command("build/release"), prerequisites=["build"]),
+    Stage("cluster", make_pytest_command(WORKER_COUNT, "tests/cluster"),
+          prerequisites=["build"], predecessors=["unit"]),
+    Stage("python", make_pytest_command(WORKER_COUNT, "clients/python"),
+          prerequisites=["build"], predecessors=["cluster"]),
+    # No workers: these tests share one recorded run.
+    Stage("audit", make_pytest_command(0, "tests/audit"),
+          prerequisites=["build"], predecessors=["python"]),
+    Stage("asan-build", ["scripts/build", "--preset", "asan", "tests/unit/all"],
+          predecessors=["build", "models"], is_background=True),
+    Stage("asan", make_ctest_command("build/asan/tests/unit"),
+          prerequisites=["asan-build"], predecessors=["audit"]),
+    Stage("tidy", ["scripts/check-tidy"], prerequisites=["build"], is_background=True),
+    Stage("mutants", ["scripts/check-mutants"],
+          prerequisites=["build"], predecessors=["unit", "tidy"], is_background=True),
+]
+
+if __name__ == "__main__":
+    sys.exit(run_gate("scripts/test", __doc__, STAGES))
