@@ -8,7 +8,7 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr Duration kTimerInterval = 10ms;
+constexpr Duration kMinPause = 1s;  // A round that takes this long is the adapter's own pause.
 // A Logon with a reset copies its undelivered reports. After this much, Logons wait for a round.
 constexpr Duration kMaxActivationTimePerRound = 10ms;
 // A close can reach the adapter this much later than the same client's next Logon.
@@ -19,7 +19,7 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 void Adapter::on_connect(ConnectionId connection_id, ClockReading now) {
   sockets_[connection_id] =
-      &connections_.emplace_back(context_, get_peer_address_(connection_id),
+      &connections_.emplace_back(context_, transport_.get_peer_address(connection_id),
                                  now.monotonic - transport_.get_connection_age(connection_id));
 }
 
@@ -31,17 +31,22 @@ void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
   sockets_.extract(connection_id).mapped()->on_disconnect();
 }
 
-void Adapter::wait_for_event(int server_descriptor) {
-  std::vector<pollfd> entries{{server_descriptor, POLLIN}};
-  Duration timeout = kTimerInterval;
+std::vector<pollfd> Adapter::list_gateway_poll_entries() {
+  std::vector<pollfd> entries;
   for (Connection& connection : connections_) {
-    timeout = connection.has_pending_work() ? 0ms : timeout;
     if (const Session* session = connection.get_session(); session && !connection.is_finished()) {
       entries.push_back(session->get_poll_entry());
     }
   }
-  ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
-  const ClockReading previous_time = std::exchange(context_.now, read_clocks());
+  return entries;
+}
+
+bool Adapter::has_pending_work() const {
+  return std::ranges::any_of(connections_, &Connection::has_pending_work);
+}
+
+void Adapter::start_round() {
+  const ClockReading previous_time = std::exchange(context_.now, context_.runtime.read_clocks());
   if (context_.now.monotonic - previous_time.monotonic >= kMinPause) {
     for (Connection& connection : connections_) {
       connection.on_adapter_pause();
@@ -94,9 +99,9 @@ void Adapter::poll_connection(Connection& connection) {
     }
     if (session->is_authenticated() && connection.is_authenticating() &&
         activation_time_ < kMaxActivationTimePerRound) {
-      const MonotonicTime start_time = std::chrono::steady_clock::now();
+      const MonotonicTime start_time = context_.runtime.read_clocks().monotonic;
       activate_session(connection);
-      activation_time_ += std::chrono::steady_clock::now() - start_time;
+      activation_time_ += context_.runtime.read_clocks().monotonic - start_time;
     }
   }
   connection.on_poll();

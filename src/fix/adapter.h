@@ -1,9 +1,8 @@
 #pragma once
 
-#include <cstdint>
-#include <functional>
 #include <list>
 #include <map>
+#include <vector>
 
 #include "core/connection.h"
 #include "fix/connection.h"
@@ -14,19 +13,22 @@ namespace kestrel::fix {
 /// clients and gateways leaves only after the commit. See docs/fix.md.
 class Adapter final : public ConnectionHandler {
  public:
-  using AddressLookup = std::function<std::uint32_t(ConnectionId)>;
+  static constexpr Duration kTimerInterval = 10ms;
 
-  Adapter(AdapterContext& context, ConnectionTransport& transport, AddressLookup get_peer_address)
-      : context_{context}, transport_{transport}, get_peer_address_{std::move(get_peer_address)} {}
+  Adapter(AdapterContext& context, ConnectionTransport& transport)
+      : context_{context}, transport_{transport} {}
 
   void on_connect(ConnectionId connection_id, ClockReading now) override;
   void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;
   void on_writable(ConnectionId /*connection_id*/) override {}  // Every round writes.
   void on_disconnect(ConnectionId connection_id, ClockReading now) override;
 
-  /// Waits for an event on `server_descriptor` or a gateway socket, or for the next timer tick.
-  /// Returns at once while a connection has work left over from the last round.
-  void wait_for_event(int server_descriptor);
+  /// The driver waits for these and for the clients' sockets, but at most for kTimerInterval.
+  [[nodiscard]] std::vector<pollfd> list_gateway_poll_entries();
+  /// Returns whether the next round has work that does not wait for an event.
+  [[nodiscard]] bool has_pending_work() const;
+  /// Reads the clocks. Precedes the round's connection events.
+  void start_round();
   /// Processes input, commits and writes output. After a failure, the process must exit.
   [[nodiscard]] Result<> finish_round();
   void close_connections(const std::string& reason);
@@ -44,7 +46,6 @@ class Adapter final : public ConnectionHandler {
 
   AdapterContext& context_;
   ConnectionTransport& transport_;
-  AddressLookup get_peer_address_;
   LogonThrottle logon_throttle_;
   std::list<Connection> connections_;  // Each may outlive its socket, whose id is reused.
   std::map<ConnectionId, Connection*> sockets_;

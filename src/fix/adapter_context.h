@@ -1,18 +1,19 @@
 #pragma once
 
-#include "client/client_socket.h"
 #include "core/metrics.h"
 #include "fix/database.h"
+#include "fix/runtime.h"
 
 namespace kestrel::fix {
 
 /// What all connections of an adapter share.
 struct AdapterContext {
   Database& database;
-  std::vector<ClientSocket::Address> gateway_addresses;  // In failover order.
+  Runtime& runtime;
   std::string currency;
   Metrics& metrics;
-  ClockReading now = read_clocks();  // Read before the input of each round.
+  std::uint64_t client_token = database.get_client_token();
+  ClockReading now = runtime.read_clocks();  // Read before the input of each round.
 
   Metric& session_count = metrics.add_gauge("fix_sessions", "Authenticated FIX connections");
   Metric& unready_session_count =

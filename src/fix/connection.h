@@ -6,9 +6,6 @@
 
 namespace kestrel::fix {
 
-/// A round of the adapter that takes this long counts as its own pause.
-inline constexpr Duration kMinPause = 1s;
-
 /// One FIX client's byte stream: framing, limits, the wait for authentication, and the hold of
 /// input during a failover. A held message has used no sequence number, so a crash cannot lose it.
 /// After it has closed, its OUCH session continues until the client's cancels have taken effect,

@@ -54,11 +54,9 @@ class Database {
 
   [[nodiscard]] Result<> commit();
 
-  /// Identifies one allocator of UserRefNums at the gateways. Each login and each copy of this file
-  /// allocates its own, so the token depends on `username` and on the inode number.
-  [[nodiscard]] std::uint64_t get_client_token(const std::string& username) const {
-    return client_token_ ^ std::hash<std::string>{}(username);
-  }
+  /// Identifies this file at the gateways. Each copy allocates its own UserRefNums, so the token
+  /// depends on the inode number.
+  [[nodiscard]] std::uint64_t get_client_token() const { return client_token_; }
 
  private:
   Database(const std::filesystem::path& path, Durability durability);

@@ -17,12 +17,12 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
     : context_{context},
       store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
       tracker_{store_, context.now.wall, *this},
-      socket_{context.gateway_addresses},
+      socket_{context.runtime.create_gateway_socket()},
       client_{{.username = credentials.username,
                .password = credentials.password,
-               .gateway_count = context.gateway_addresses.size(),
+               .gateway_count = context.runtime.get_gateway_count(),
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
-               .client_token = context.database.get_client_token(store_.get_username())},
+               .client_token = context.client_token ^ std::hash<std::string>{}(get_username())},
               *this,
               tracker_,
               this},
@@ -37,11 +37,11 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
 
 void Session::poll_gateway() {
   std::array<std::byte, kReadSize> buffer;
-  const Result<Bytes> input = socket_.read(buffer);
+  const Result<Bytes> input = socket_->read(buffer);
   if (!input) {
     client_.on_disconnect(context_.now.monotonic, input.error().message);
   } else if (!input->empty()) {
-    const ClockReading now = read_clocks();
+    const ClockReading now = context_.runtime.read_clocks();
     context_.now.wall = now.wall;  // It bounds a day's start, which may follow that of this round.
     client_.on_data(*input, now.monotonic);
   }

@@ -34,7 +34,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Ends the OUCH session. Neither poll_gateway nor disconnect_gateway may follow.
   void close_gateway() {
     state_ = State::kClosed;
-    socket_.close();
+    socket_->close();
   }
   /// Runs one slice of the work on stored orders. Requires an engine.
   void process_slice();
@@ -63,7 +63,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   [[nodiscard]] bool has_pending_cancels();
   [[nodiscard]] auto get_stop_reason() const { return client_.get_stop_reason(); }
   [[nodiscard]] pollfd get_poll_entry() const {
-    return socket_.get_poll_entry(client_.get_output_size() > 0);
+    return socket_->get_poll_entry(client_.get_output_size() > 0);
   }
 
  private:
@@ -80,9 +80,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
-  void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
-  std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_.write(bytes) : 0; }
-  void close() override { socket_.close(); }
+  void connect(std::size_t gateway_index) override { socket_->connect(gateway_index); }
+  std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_->write(bytes) : 0; }
+  void close() override { socket_->close(); }
 
   void on_session_start(std::size_t gateway_index, const soup::LoginAccepted& login,
                         bool is_resumed) override;
@@ -94,7 +94,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   LoginStore store_;
   OrderTracker tracker_;
   DayConfirmer day_confirmer_{store_, tracker_};
-  ClientSocket socket_;
+  std::unique_ptr<GatewaySocket> socket_;
   ClientSession client_;
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;

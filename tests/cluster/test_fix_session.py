@@ -343,6 +343,21 @@ def test_state_that_is_in_use_or_of_another_version_is_refused(fix_adapter):
     assert "schema version is 7; expected 6" in read_startup_error()
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGTERM])
+def test_signal_stops_the_adapter_once_its_cancels_have_taken_effect(fix_adapter, signal_number):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    kill_nodes(fix_adapter.cluster.gateways)
+    connection.send_message(make_cancel("b", "a"))
+    connection.send_message(dict(MsgType=1, TestReqID="behind"))
+    connection.expect_message(MsgType=0, TestReqID="behind")
+    fix_adapter.process.send_signal(signal_number)
+    connection.expect_message(MsgType=5, Text="the adapter is stopping")
+    fix_adapter.cluster.start_nodes()
+    assert fix_adapter.process.wait(TIMEOUT_SECONDS) == 0
+    assert open_session(fix_adapter.cluster).restated_orders == {}
+
+
 def test_default_address_is_loopback(fix_adapter):
     fix_adapter.stop_process()
     with subprocess.Popen([*fix_adapter.command, "--port=0"], stderr=subprocess.PIPE) as process:

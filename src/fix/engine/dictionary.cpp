@@ -38,7 +38,8 @@ struct InvalidField {
 };
 
 const FIX::DataDictionary& get_dictionary() {
-  static const auto dictionary = [] {
+  // Its const methods fill caches, so threads cannot share it.
+  static thread_local const auto dictionary = [] {
     std::istringstream stream{kDictionaryText};
     return FIX::DataDictionary{stream};
   }();

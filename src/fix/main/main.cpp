@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/command_line.h"
+#include "client/client_socket.h"
 #include "fix/adapter.h"
 #include "io/http_server.h"
 #include "io/json_logging.h"
@@ -30,17 +31,53 @@ struct Options {
   bool is_fsync_disabled = false;
 };
 
+class SystemGatewaySocket final : public GatewaySocket {
+ public:
+  explicit SystemGatewaySocket(std::vector<ClientSocket::Address> addresses)
+      : socket_{std::move(addresses)} {}
+
+  void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
+  std::size_t write(Bytes bytes) override { return socket_.write(bytes); }
+  void close() override { socket_.close(); }
+  Result<Bytes> read(MutableBytes buffer) override { return socket_.read(buffer); }
+  pollfd get_poll_entry(bool has_output) const override {
+    return socket_.get_poll_entry(has_output);
+  }
+
+ private:
+  ClientSocket socket_;
+};
+
+class SystemRuntime final : public Runtime {
+ public:
+  explicit SystemRuntime(std::vector<ClientSocket::Address> gateway_addresses)
+      : gateway_addresses_{std::move(gateway_addresses)} {}
+
+  ClockReading read_clocks() override { return kestrel::read_clocks(); }
+  std::size_t get_gateway_count() const override { return gateway_addresses_.size(); }
+  std::unique_ptr<GatewaySocket> create_gateway_socket() override {
+    return std::make_unique<SystemGatewaySocket>(gateway_addresses_);
+  }
+
+ private:
+  std::vector<ClientSocket::Address> gateway_addresses_;
+};
+
 std::atomic<bool> is_stop_requested{false};
 
 Result<> serve_clients(AdapterContext& context, TcpServer& server) {
-  Adapter adapter{context, server, [&](ConnectionId id) { return server.get_peer_address(id); }};
+  Adapter adapter{context, server};
   LoopClock clock;
   context.metrics.set_state("ready", true);
   spdlog::info("listening on {}", format_socket_address(server.get_address()));
   bool is_stopping = false;
   // The next process has no passwords, so this one pursues the pending cancels before it exits.
   while (!is_stopping || adapter.has_connections()) {
-    adapter.wait_for_event(server.get_descriptor());
+    std::vector<pollfd> entries = adapter.list_gateway_poll_entries();
+    entries.push_back({server.get_descriptor(), POLLIN});
+    const Duration timeout = adapter.has_pending_work() ? 0ms : Adapter::kTimerInterval;
+    ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
+    adapter.start_round();
     server.deliver_events(adapter, clock);
     if (is_stopping) {
       adapter.close_connections("the adapter is stopping");
@@ -72,7 +109,8 @@ Result<> run_adapter(const Options& options) {
   KESTREL_RETURN_IF_ERROR(database);
 
   const JsonLogging logging{options.name};
-  AdapterContext context{**database, *gateway_addresses, options.currency, metrics};
+  SystemRuntime runtime{*gateway_addresses};
+  AdapterContext context{**database, runtime, options.currency, metrics};
   HttpServer http_server;
   if (options.http_port != 0) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
@@ -110,8 +148,11 @@ int main(int argc, char** argv) {
   // A failed write must return an error instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  for (const int signal_number : {SIGINT, SIGTERM}) {
-    std::signal(signal_number, [](int) { is_stop_requested = true; });
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    const auto previous_handler = std::signal(signal_number, [](int) { is_stop_requested = true; });
+    if (signal_number == SIGHUP && previous_handler == SIG_IGN) {
+      std::signal(SIGHUP, SIG_IGN);  // As under nohup.
+    }
   }
   CLI::App app{"FIX 4.4 order entry for Kestrel gateways", "kestrel-fix"};
   Options options;
