@@ -40,6 +40,9 @@ void encode_accepted(benchmark::State& state) {
 
 void log_in(ClientSession& session) {
   ByteBuffer input;
+  for (soup::Grant grant; grant.account_index < kAccountsPerSession; ++grant.account_index) {
+    soup::append_debug(input, soup::encode_grant(grant));
+  }
   soup::append_login_accepted(input, {});
   ouch::AccountQueryResponse end_marker{.execution_cursor = ouch::ExecutionCursor{}};
   for (; end_marker.account_index < kAccountsPerSession; ++end_marker.account_index) {

@@ -38,12 +38,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   }
   /// Runs one slice of the work on stored orders. Requires an engine.
   void process_slice();
-  /// From now on, requests can only reduce orders, and a failover takes the account only if no
-  /// other session has had it.
-  void on_connection_end() {
-    request_handler_.on_connection_end();
-    client_.restrict_logins(epoch_);
-  }
+  /// From now on, requests can only reduce orders.
+  void on_connection_end() { request_handler_.on_connection_end(); }
   /// See DayConfirmer::on_early_input_end.
   void on_early_input_end(int first_number) { day_confirmer_.on_early_input_end(first_number); }
   /// Must precede each commit.

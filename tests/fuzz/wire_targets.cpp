@@ -22,7 +22,7 @@ struct DiscardingTransport final : ClientTransport {
 void run_client_reports(Bytes input) {
   DiscardingTransport transport;
   ClientListener listener;
-  ClientSession session{{.account_count = 2, .gateway_count = 2}, transport, listener};
+  ClientSession session{{.account_count = 2, .gateway_count = 2, .run = 1}, transport, listener};
   for (MonotonicTime now{1h}; !input.empty(); now += 60ms) {
     session.on_poll(now);
     const ByteBuffer chunk = consume_chunk(input);
@@ -48,6 +48,7 @@ Seeds make_client_report_seeds() {
   const ouch::AccountQueryResponse end_marker{.next_order_id = OrderId{1},
                                               .execution_cursor = ouch::ExecutionCursor{}};
   ByteBuffer accepted;
+  soup::append_debug(accepted, soup::encode_grant({.epoch = Epoch{1}}));
   soup::append_login_accepted(accepted, {*pad_text<soup::SessionName>("S"), 1});
   ByteBuffer rejected;
   soup::append_login_rejected(rejected, soup::LoginRejectReason::kSessionUnavailable);

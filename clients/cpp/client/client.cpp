@@ -47,6 +47,10 @@ const char* get_stop_message(ClientStopReason reason) {
       return "the gateway rejected the username or password";
     case ClientStopReason::kSessionEnded:
       return "the gateway ended the session: another login has taken its accounts";
+    case ClientStopReason::kLoginDisabled:
+      return "the gateway ended the session: the login was disabled";
+    case ClientStopReason::kUnsupportedCluster:
+      return "the gateway does not support numbered logins: upgrade the cluster to 0.4.0 or later";
   }
   return "the session has stopped";
 }
@@ -132,7 +136,7 @@ void Client::return_to_home_gateway(MonotonicTime now) {
   if (get_gateway_index() == home_gateway_index_ || get_stop_reason() || is_logout_due_) {
     probe_->reset();
   } else if (probe_->poll_gateway(home_gateway_index_, now) && can_move_without_loss()) {
-    ClientSession::move_to_gateway(home_gateway_index_);
+    return_to_gateway(home_gateway_index_);
   }
 }
 
@@ -169,24 +173,23 @@ Result<> Client::move_to_gateway(std::size_t gateway_index) {
 
 bool Client::log_out() {
   is_logout_due_ = true;
-  if (!is_processing_) {
-    complete_logout();
-  }
-  return !has_pending_reductions();
+  return is_processing_ ? are_reductions_complete() : complete_logout();
 }
 
 // A close discards unwritten output, and the next login fences the requests that are in flight.
-void Client::complete_logout() {
+bool Client::complete_logout() {
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   for (Duration remaining_time = logout_timeout_;
        is_logout_due_ && remaining_time > 0s && !get_stop_reason() && has_pending_reductions();
        remaining_time = logout_timeout_ - (std::chrono::steady_clock::now() - start_time)) {
     poll_once(remaining_time);
   }
-  if (std::exchange(is_logout_due_, false)) {
-    ClientSession::log_out();
-    process_events();
+  if (!std::exchange(is_logout_due_, false)) {  // A callback has requested a move.
+    return are_reductions_complete();
   }
+  const bool is_complete = ClientSession::log_out();
+  process_events();
+  return is_complete;
 }
 
 }  // namespace kestrel

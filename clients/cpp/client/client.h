@@ -43,12 +43,14 @@ class Client : private ClientSession {
   [[nodiscard]] Result<> wait_until(const std::function<bool()>& condition, Duration timeout);
   [[nodiscard]] Result<> wait_until_ready(Duration timeout);
 
-  /// Makes the next poll start a new session at `gateway_addresses[gateway_index]`.
+  /// Ends a stop, and makes the next poll start a new session at
+  /// `gateway_addresses[gateway_index]`. It takes every account, also from another client.
   [[nodiscard]] Result<> move_to_gateway(std::size_t gateway_index);
 
   /// Polls until the pending cancels and modifies have taken effect, for at most `logout_timeout`,
-  /// and logs out. Returns false if some have not. In a callback, that happens before poll returns,
-  /// and the result says whether none is pending yet.
+  /// and logs out. Returns false if some have not, or were dropped because another client had
+  /// the account. In a callback, that happens before poll returns, and the result says whether all
+  /// have taken effect yet.
   bool log_out();
 
   using ClientSession::cancel_order;
@@ -74,7 +76,7 @@ class Client : private ClientSession {
          ClientTap* tap);
 
   void poll_once(Duration timeout);
-  void complete_logout();
+  bool complete_logout();
   /// Reads the available input, then runs the session's timers. Returns whether the socket had an
   /// event.
   bool process_events();

@@ -44,8 +44,8 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::ReplaceOrder request) 
   });
 }
 
-SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request, bool is_moved,
-                                                    bool is_move_requested) {
+SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request,
+                                                    bool is_takeover_pending) {
   if (is_ready()) {
     if (const SubmitResult<> result = allocate_order_id(request.order_id); !result) {
       return tl::unexpected{result.error()};
@@ -59,16 +59,14 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request, bo
   } else {
     request.order_id = OrderId{};
   }
-  has_failed_mass_cancel_ |= is_moved;
-  if (is_moved && is_ready()) {
-    return request.order_id;
-  }
-  if (!is_recovered() || is_move_requested) {
-    DeferredMassCancel deferred{request, is_taking_over_ && !is_moved};
-    deferred.filter.order_id = OrderId{};
-    if (std::ranges::count(deferred_mass_cancels_, deferred) == 0) {
-      deferred_mass_cancels_.push_back(deferred);
+  if (is_moved_ && !is_takeover_pending) {
+    has_failed_mass_cancel_ = true;
+    if (is_ready()) {
+      return request.order_id;  // The gateway rejects it, so it selects no order.
     }
+  }
+  if (is_takeover_pending || may_have_foreign_orders_) {
+    defer_mass_cancel(request, is_takeover_pending);
   }
   // The reply shows receipt, not completion, so each order records its own pending cancel.
   for (ClientOrder* order : orders_.get_sorted_orders()) {

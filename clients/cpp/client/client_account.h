@@ -11,6 +11,7 @@
 #include "client/lookup_step.h"
 #include "client/request_writer.h"
 #include "client/submit_result.h"
+#include "wire/numbered_login.h"
 
 namespace kestrel {
 
@@ -24,26 +25,25 @@ class alignas(64) ClientAccount {
 
   SubmitResult<OrderId> submit_request(ouch::EnterOrder request);
   SubmitResult<OrderId> submit_request(ouch::ReplaceOrder request);
-  /// With `is_moved`, the gateway will reject `request`, so a sent one selects no order. With
-  /// `is_move_requested`, `request` also applies to the orders that the next session restates.
-  SubmitResult<OrderId> submit_request(ouch::MassCancel request, bool is_moved,
-                                       bool is_move_requested);
+  /// With `is_takeover_pending`, `request` also selects among the orders that the takeover
+  /// inherits.
+  SubmitResult<OrderId> submit_request(ouch::MassCancel request, bool is_takeover_pending);
   SubmitResult<> submit_request(const ouch::CancelOrder& request);
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance();
 
-  /// With `must_cancel_orders`, each known order is canceled when it is restated. With
-  /// `is_excluded`, the login has requested that the account keeps its owner.
-  void on_session_start(bool must_cancel_orders, bool is_excluded);
+  /// Precedes on_session_start. Without a `grant`, another client has taken the account.
+  void apply_grant(const std::optional<soup::Grant>& grant, bool has_cancel_on_disconnect);
+  /// The requested takeover was accepted, or the session has stopped.
+  void on_takeover_end();
+  void on_session_start();
   void on_session_resume();
   /// Discards an unfinished restatement, of which the application has seen nothing.
   void on_disconnect();
   /// A trading day has started during the session.
   void on_day_start();
-  /// The application has requested a new session for an account that it no longer owns. With
-  /// `is_moved`, another login has had it. The known orders have their pending cancels, so a filter
-  /// could only add that login's orders, unless its own takeover is still incomplete.
-  void on_takeover(bool is_moved);
+  /// The gateway has reported that another login has taken the account.
+  void on_move() { is_moved_ = true; }
 
   /// Handles Accepted, Replaced, Modified, Canceled, Executed, Rejected and MassCancelResponse.
   void on_report(const auto& report) {
@@ -77,16 +77,22 @@ class alignas(64) ClientAccount {
   /// be resent into a later trading day, or in an order that changes its outcome.
   [[nodiscard]] bool is_resumable() const {
     return pending_balance_query_count_ == 0 &&
-           (is_unfenced() ? is_excluded_
+           (is_unfenced() ? !grant_
                           : is_recovered() && !orders_.has_previous_day_entries() &&
                                 !orders_.has_order_dependent_requests());
   }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
+  [[nodiscard]] bool is_moved() const { return is_moved_; }
+  [[nodiscard]] const std::optional<soup::Grant>& get_grant() const { return grant_; }
   /// An unfenced account has moved, so no wait gives its cancels an effect.
   [[nodiscard]] bool has_pending_reductions() const {
     return has_failed_mass_cancel_ || !deferred_mass_cancels_.empty() ||
            orders_.has_pending_reductions();
   }
+  /// Returns whether a reduction was discarded, because it might have changed another client's
+  /// order.
+  [[nodiscard]] bool has_dropped_reductions() const { return has_dropped_reductions_; }
+  void clear_dropped_reductions() { has_dropped_reductions_ = false; }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
   [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }
   [[nodiscard]] std::optional<ouch::ExecutionCursor> get_execution_cursor() const;
@@ -104,9 +110,7 @@ class alignas(64) ClientAccount {
 
   struct DeferredMassCancel {
     ouch::MassCancel filter;
-    bool is_for_takeover = false;  // Submitted for the orders that a takeover inherits.
-
-    bool operator==(const DeferredMassCancel&) const = default;
+    bool is_for_pending_takeover = false;  // So it applies to whoever's orders that inherits.
   };
 
   /// The reports of a new session that precede the account's end marker.
@@ -149,6 +153,10 @@ class alignas(64) ClientAccount {
   void resolve_failed_replaces();
   void deliver_resolution(const OrderResolution& resolution);
 
+  void on_other_client();
+  void defer_mass_cancel(ouch::MassCancel filter, bool is_takeover_pending);
+  /// Returns whether there were any. Keeps those of a pending takeover.
+  bool erase_deferred_mass_cancels();
   void buffer_report(const OrderReport& report);
   void buffer_open_order(const ouch::Accepted& report);
   void finish_recovery(const ouch::AccountQueryResponse& end_marker);
@@ -171,13 +179,17 @@ class alignas(64) ClientAccount {
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::size_t pending_balance_query_count_ = 0;
-  Epoch epoch_{};                        // The newest known to be this client's; 0 if unknown.
-  std::uint32_t trading_day_ = 0;        // Of the table's orders; 0 if unknown.
-  bool is_excluded_ = false;             // See on_session_start.
+  std::optional<soup::Grant> grant_;  // Of the newest session.
+  Epoch grant_epoch_{};               // Of the newest session that had a grant.
+  Epoch epoch_{};                     // The newest known to cover the table's orders; 0 if unknown.
+  std::uint32_t trading_day_ = 0;     // Of the table's orders; 0 if unknown.
+  bool is_moved_ = false;
+  /// From the start, or from a grant that follows another client, until a fenced recovery.
+  bool may_have_foreign_orders_ = true;
   bool needs_day_executions_ = false;    // Ignored once there is a cursor.
   bool has_unsent_reductions_ = false;   // Submitted since the last end marker.
-  bool has_failed_mass_cancel_ = false;  // Sent while another login has the account.
-  bool is_taking_over_ = true;           // From the start or on_takeover until a fenced recovery.
+  bool has_failed_mass_cancel_ = false;  // Submitted since another login took the account.
+  bool has_dropped_reductions_ = false;
   std::vector<DeferredMassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
   /// For each failed replace whose resolution is undelivered, the order that it leaves open.

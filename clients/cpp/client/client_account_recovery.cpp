@@ -27,32 +27,57 @@ OrderResolution resolve_open_order(const ClientOrder& order, bool was_unanswered
           was_unanswered};
 }
 
-/// Returns the cursor value at the start of the generation of `report`, or 0 if that is unknown.
-/// Cursors number only the kept generations, so a match number's generation can be higher.
-std::uint64_t find_cursor_base(const ouch::Executed& report, const ouch::Executed& last_report,
-                               const ouch::ExecutionCursor& fence_cursor) {
-  const std::uint8_t generation = get_counter_generation(to_underlying(report.match_number));
-  const std::uint8_t last_generation =
-      get_counter_generation(to_underlying(last_report.match_number));
-  const std::uint64_t fence_count = std::ranges::max(fence_cursor);
-  const std::uint8_t fence_generation = get_counter_generation(fence_count);
-  if (last_generation <= fence_generation) {
-    return get_generation_base(generation);
-  }
-  const std::uint64_t fence_base = get_generation_base(fence_generation);
-  return generation == last_generation && fence_count > fence_base ? fence_base : 0;
-}
-
 }  // namespace
 
-void ClientAccount::on_session_start(bool must_cancel_orders, bool is_excluded) {
-  if (must_cancel_orders) {
+void ClientAccount::apply_grant(const std::optional<soup::Grant>& grant,
+                                bool has_cancel_on_disconnect) {
+  grant_ = grant;
+  is_moved_ = !grant;
+  if (!grant) {
+    return;
+  }
+  has_failed_mass_cancel_ = false;
+  if (grant->prior_epoch > std::exchange(grant_epoch_, grant->epoch)) {
+    on_other_client();
+  } else if (has_cancel_on_disconnect) {
+    // This session's fence may precede the cancel for the previous one, and then prevents it.
     for (ClientOrder* order : orders_.get_sorted_orders()) {
       order->cancel_quantity = 0;
     }
   }
+}
+
+/// Another client has had the account since the previous grant. It may have entered an order with
+/// any id and terms, and changed the side of any order.
+void ClientAccount::on_other_client() {
+  may_have_foreign_orders_ = true;
+  has_dropped_reductions_ |= erase_deferred_mass_cancels();
+  for (ClientOrder* order : orders_.get_sorted_orders()) {
+    order->precedes_other_client = true;
+  }
+}
+
+void ClientAccount::on_takeover_end() {
+  for (DeferredMassCancel& deferred : deferred_mass_cancels_) {
+    deferred.is_for_pending_takeover = false;
+  }
+}
+
+void ClientAccount::defer_mass_cancel(ouch::MassCancel filter, bool is_takeover_pending) {
+  filter.order_id = OrderId{};
+  std::erase_if(deferred_mass_cancels_,
+                [&](const DeferredMassCancel& deferred) { return deferred.filter == filter; });
+  deferred_mass_cancels_.push_back({filter, is_takeover_pending});
+}
+
+bool ClientAccount::erase_deferred_mass_cancels() {
+  return std::erase_if(deferred_mass_cancels_, [](const DeferredMassCancel& deferred) {
+           return !deferred.is_for_pending_takeover;
+         }) > 0;
+}
+
+void ClientAccount::on_session_start() {
   state_ = State::kRecovering;
-  is_excluded_ = is_excluded;
   restatement_ = std::make_unique<Restatement>();
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
                                             .is_restated = true,
@@ -61,9 +86,8 @@ void ClientAccount::on_session_start(bool must_cancel_orders, bool is_excluded) 
 }
 
 void ClientAccount::on_session_resume() {
-  if (is_excluded_) {
-    return set_ready(
-        RecoveryOutcome::kNotFenced);  // The reject of a resend could name a live order.
+  if (!grant_) {  // The reject of a resend could name a live order.
+    return set_ready(RecoveryOutcome::kNotFenced);
   }
   // The gateway drops an order id that it has seen, and a cancel is idempotent.
   for (ClientOrder* order : orders_.get_sorted_orders()) {
@@ -82,15 +106,6 @@ void ClientAccount::on_session_resume() {
 void ClientAccount::on_disconnect() {
   state_ = State::kDisconnected;
   restatement_.reset();
-}
-
-void ClientAccount::on_takeover(bool is_moved) {
-  if (is_moved) {
-    std::erase_if(deferred_mass_cancels_,
-                  [](const DeferredMassCancel& deferred) { return !deferred.is_for_takeover; });
-    has_failed_mass_cancel_ = false;
-  }
-  is_taking_over_ = true;
 }
 
 void ClientAccount::on_day_start() {
@@ -174,8 +189,8 @@ void ClientAccount::resend_request(const ClientOrder& order) {
 
 void ClientAccount::set_ready(RecoveryOutcome outcome) {
   state_ = outcome == RecoveryOutcome::kNotFenced ? State::kUnfenced : State::kActive;
-  if (is_recovered() && !is_taking_over_) {  // The old session can resume before a requested move.
-    deferred_mass_cancels_.clear();
+  if (is_recovered()) {
+    erase_deferred_mass_cancels();
   }
   for (std::size_t index = 0; index < pending_balance_query_count_; ++index) {
     send_balance_query();
@@ -205,11 +220,20 @@ void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
   orders_.insert_order(restated_order);
 
   ClientOrder& order = *orders_.find_order(report.order_id);
-  if (is_same_order(order, restated_order)) {
-    order.sent_side = report.side;
-    order.unanswered_side_change_count = 0;
-    send_pending_reduction(order, restated_order);
+  if (!is_same_order(order, restated_order)) {
+    return;
   }
+  if (std::exchange(order.precedes_other_client, false)) {
+    if (report.side != order.get_final_side()) {
+      // A filter has seen only the side that this client knew.
+      order.cancel_quantity = std::min(order.cancel_quantity, restated_order.cancel_quantity);
+      has_dropped_reductions_ |= order.has_pending_side_change() && order.cancel_quantity > 0;
+    }
+    order.modified_side = Side{};
+  }
+  order.sent_side = report.side;
+  order.unanswered_side_change_count = 0;
+  send_pending_reduction(order, restated_order);
 }
 
 void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker) {
@@ -233,11 +257,9 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
     set_ready(RecoveryOutcome::kNotFenced);
     return;
   }
-  is_excluded_ = false;
-  is_taking_over_ = false;
-  has_failed_mass_cancel_ = false;
   has_unsent_reductions_ = false;  // Each was sent when its order was restated.
   deliver_missed_executions(*restatement, end_marker);
+  may_have_foreign_orders_ = false;
   epoch_ = end_marker.account_epoch.value_or(Epoch{});
   trading_day_ = end_marker.trading_day;
   set_execution_cursor(*end_marker.execution_cursor);
@@ -261,7 +283,9 @@ void ClientAccount::deliver_missed_executions(const Restatement& restatement,
                                               const ouch::AccountQueryResponse& end_marker) {
   const std::vector<ouch::Executed>& reports = restatement.missed_executions;
   const ouch::ExecutionCursor& fence_cursor = end_marker.execution_cursor.value();
-  ExecutionAttribution attribution{orders_, trading_day_, epoch_, restatement.open_orders,
+  ExecutionAttribution attribution{orders_,
+                                   {trading_day_, epoch_, may_have_foreign_orders_},
+                                   restatement.open_orders,
                                    end_marker};
   std::array<std::uint64_t, UINT8_MAX + 1> remaining_counts{};  // By a match number's top byte.
   for (const ouch::Executed& report : reports) {
@@ -279,7 +303,7 @@ void ClientAccount::deliver_missed_executions(const Restatement& restatement,
       // The reports are the newest ones, and older ones may no longer be retained.
       count_execution(report, fence_count - remaining_count);
     } else {
-      count_execution(report, find_cursor_base(report, reports.back(), fence_cursor));
+      count_execution(report, get_generation_base(report.cursor_generation.value_or(0)));
     }
     attribution.attribute_execution(report);
     listener_.invoke_callback<&ClientListener::on_executed>(report);
@@ -291,6 +315,10 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
     std::map<OrderId, ClientOrder>& open_orders, bool is_history_unavailable) {
   std::vector<OrderResolution> resolutions;
   for (ClientOrder* order : orders_.get_sorted_orders()) {
+    const auto entry = open_orders.find(order->terms.order_id);
+    const bool is_open = entry != open_orders.end() && is_same_order(*order, entry->second);
+    const bool may_be_open = entry != open_orders.end() && may_be_same_order(*order, entry->second);
+    order->has_ambiguous_execution |= may_be_open && !is_open;
     OrderResolution resolution{.order = order->terms,
                                .state = is_history_unavailable || order->has_ambiguous_execution
                                             ? ResolvedState::kUnknown
@@ -315,8 +343,6 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
           order->has_ambiguous_execution ? ResolvedState::kUnknown : ResolvedState::kExecuted;
       resolution.executed_quantity = order->executed_quantity;
     }
-    const auto entry = open_orders.find(order->terms.order_id);
-    const bool is_open = entry != open_orders.end() && is_same_order(*order, entry->second);
     // A provisional order's quantities are of another fence, and the application has not seen it.
     if (!is_open && !order->is_provisional) {
       resolutions.push_back(resolution);
@@ -335,6 +361,9 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
       resolutions.push_back(resolve_open_order(open_order, /*was_unanswered=*/false));
       open_order.cancel_quantity = matches_deferred_cancel(open_order) ? 0 : UINT32_MAX;
       send_pending_reduction(open_order, open_order);
+      has_dropped_reductions_ |=
+          may_be_open && open_order.cancel_quantity > 0 &&
+          (order->cancel_quantity < open_order.open_quantity || order->has_pending_side_change());
     }
   }
   orders_.clear();

@@ -11,7 +11,9 @@ enum class ResolvedState : std::uint8_t {
   kOpen,      // In the book.
   kExecuted,  // Closed after at least one execution, which the application has received.
   kNotLive,   // Closed without an execution, or never accepted. It cannot become live later.
-  kUnknown,   // Not live, but it may have executed. Reconcile with the trade export.
+  /// It may have executed, or be the open order that the next resolution with its id describes.
+  /// Reconcile with the trade export.
+  kUnknown,
 };
 
 /// The state, at a new session's fence, of an order that was open or of an unanswered request.
@@ -28,14 +30,16 @@ enum class RecoveryOutcome : std::uint8_t {
   /// Open orders are exact, but missed executions are no longer retained: a closed order is
   /// resolved as kUnknown, or with too low an executed quantity. Reconcile with the trade export.
   kHistoryUnavailable,
-  /// The gateway could not acquire the account and rejects its orders. Nothing was resolved.
+  /// Another login has taken the account, so the gateway rejects its orders. Nothing was resolved.
   kNotFenced,
 };
 
 enum class ClientStopReason : std::uint8_t {
   kLoggedOut,
-  kNotAuthorized,  // A wrong password, a disabled login, or one with too few accounts.
-  kSessionEnded,   // Another login has taken the accounts.
+  kNotAuthorized,       // A wrong password, a disabled login, or one with too few accounts.
+  kSessionEnded,        // Another login has taken the accounts.
+  kLoginDisabled,       // An operator has disabled the login during the session.
+  kUnsupportedCluster,  // The gateway is older than 0.4.0.
 };
 
 [[nodiscard]] const char* get_stop_message(ClientStopReason reason);

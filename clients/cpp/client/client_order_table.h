@@ -26,6 +26,7 @@ struct ClientOrder {
   OrderId next_replace_id{};
   bool has_ambiguous_execution = false;  // A restated one may be of another order with this id.
   bool may_precede_open = false;         // Older than System Event S, and not accepted after it.
+  bool precedes_other_client = false;    // Until a restatement identifies it by its reference.
   Side sent_side{};  // Once every sent Modify has applied; Side{} for terms.side.
   std::uint32_t unanswered_side_change_count = 0;  // Sent in the current session.
   std::uint64_t order_reference = 0;  // Unique across days; 0 until the order is answered.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <random>
 #include <utility>
 
 #include "core/reference_data.h"
@@ -21,6 +22,10 @@ ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport&
                  gateway_index_, config.gateway_count);
   KESTREL_ASSERT(config.account_count >= 1 && config.account_count <= kMaxAccountsPerLogin,
                  "account_count {}", config.account_count);
+  if (config_.run == 0) {
+    std::random_device device;
+    config_.run = std::uniform_int_distribution<std::uint64_t>{1}(device);
+  }
   accounts_.reserve(config.account_count);
   for (std::size_t index = 0; index < config.account_count; ++index) {
     accounts_.emplace_back(index, order_pool_, writer_, listener_);
@@ -63,8 +68,7 @@ SubmitResult<> ClientSession::modify_order(const ouch::ModifyOrder& request) {
 }
 
 SubmitResult<OrderId> ClientSession::cancel_orders(const ouch::MassCancel& request) {
-  const bool is_moved = moved_indexes_.contains(request.account_index) && !requested_gateway_index_;
-  return submit_request(request, is_moved, requested_gateway_index_.has_value());
+  return submit_request(request, is_takeover_pending_);
 }
 
 SubmitResult<> ClientSession::query_balance(std::uint8_t account_index) {
@@ -80,23 +84,25 @@ void ClientSession::flush() {
 }
 
 void ClientSession::move_to_gateway(std::size_t gateway_index) {
+  stop_reason_.reset();
+  is_takeover_pending_ = true;
+  return_to_gateway(gateway_index);
+}
+
+void ClientSession::return_to_gateway(std::size_t gateway_index) {
   KESTREL_ASSERT(gateway_index < config_.gateway_count, "gateway_index {} of {}", gateway_index,
                  config_.gateway_count);
-  if (std::exchange(requested_gateway_index_, gateway_index)) {
-    return;  // A Mass Cancel since the previous call applies to the new session.
-  }
-  for (std::size_t index = 0; index < accounts_.size(); ++index) {
-    const bool is_moved =
-        moved_indexes_.contains(index) || stop_reason_ == ClientStopReason::kSessionEnded;
-    if (is_moved || stop_reason_) {
-      accounts_[index].on_takeover(is_moved);
-    }
+  if (!stop_reason_) {
+    requested_gateway_index_ = gateway_index;
   }
 }
 
-void ClientSession::log_out() {
+bool ClientSession::log_out() {
   requested_gateway_index_.reset();
   is_logout_requested_ = !stop_reason_;
+  const bool is_complete = are_reductions_complete();
+  std::ranges::for_each(accounts_, &ClientAccount::clear_dropped_reductions);
+  return is_complete;
 }
 
 bool ClientSession::are_all_accounts_ready() const {
@@ -104,14 +110,20 @@ bool ClientSession::are_all_accounts_ready() const {
 }
 
 bool ClientSession::can_move_without_loss() const {
-  return !has_cancel_on_disconnect_ && !is_logout_requested_ && moved_indexes_.empty() &&
+  return !has_cancel_on_disconnect_ && !is_logout_requested_ &&
          std::ranges::all_of(accounts_, [](const ClientAccount& account) {
-           return account.is_recovered() && account.get_orders().count_unanswered_requests() == 0;
+           return account.is_recovered() && !account.is_moved() &&
+                  account.get_orders().count_unanswered_requests() == 0;
          });
 }
 
 bool ClientSession::has_pending_reductions() const {
   return std::ranges::any_of(accounts_, &ClientAccount::has_pending_reductions);
+}
+
+bool ClientSession::are_reductions_complete() const {
+  return !has_pending_reductions() &&
+         std::ranges::none_of(accounts_, &ClientAccount::has_dropped_reductions);
 }
 
 void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
@@ -171,13 +183,25 @@ void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
   } else if (packet.type == kLoginRejected && !is_logged_in) {
     on_login_rejected(packet.payload, now);
   } else if (packet.type == kEndOfSession) {
-    if (!reclaim_accounts(now)) {
-      stop_session(ClientStopReason::kSessionEnded, "the gateway ended the session");
-    }
-  } else if (packet.type == kServerHeartbeat && !is_logged_in) {
-    login_hold_deadline_ = now + config_.silence_timeout;
-  } else if (packet.type != kServerHeartbeat && packet.type != kDebug) {
+    on_end_of_session(now);
+  } else if (packet.type == kDebug) {
+    on_debug(packet.payload, now);
+  } else if (packet.type != kServerHeartbeat) {
     on_protocol_error("unexpected SoupBinTCP packet type", now);
+  }
+}
+
+void ClientSession::on_debug(Bytes payload, MonotonicTime now) {
+  const std::string_view text{reinterpret_cast<const char*>(payload.data()), payload.size()};
+  is_login_disabled_ |= text == soup::kLoginDisabledText;
+  if (!text.starts_with(soup::kGrantPrefix)) {
+    return;
+  }
+  const std::optional<soup::Grant> grant = soup::decode_grant(text);
+  if (!grant) {
+    on_protocol_error("a grant packet is malformed", now);
+  } else if (grant->account_index < login_grants_.size()) {
+    login_grants_[grant->account_index] = grant;
   }
 }
 
@@ -188,6 +212,10 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
     on_protocol_error("Login Accepted does not match the login request", now);
     return;
   }
+  if (!is_resumed && !apply_grants()) {
+    stop_session(ClientStopReason::kSessionEnded, "another login has taken the accounts");
+    return;
+  }
   state_ = State::kLoggedIn;
   position_ = *login;
   resumable_gateway_index_ = gateway_index_;
@@ -196,29 +224,36 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
   if (tap_ != nullptr) {
     tap_->on_session_start(gateway_index_, *login, is_resumed);
   }
-  for (std::size_t index = 0; index < accounts_.size(); ++index) {
-    if (is_resumed) {
-      accounts_[index].on_session_resume();
-    } else {
-      const bool is_excluded = moved_indexes_.contains(index);
-      // This session's fence may precede the cancel for the previous one, and then prevents it.
-      accounts_[index].on_session_start(
-          /*must_cancel_orders=*/has_cancel_on_disconnect_ && !is_excluded, is_excluded);
-    }
-  }
+  std::ranges::for_each(
+      accounts_, is_resumed ? &ClientAccount::on_session_resume : &ClientAccount::on_session_start);
   if (!is_resumed) {
     writer_.append_debug(soup::kReportMovesText);
   }
 }
 
+bool ClientSession::apply_grants() {
+  session_login_number_ = login_number_;
+  for (std::size_t index = 0; index < accounts_.size(); ++index) {
+    accounts_[index].apply_grant(login_grants_[index], has_cancel_on_disconnect_);
+  }
+  if (!requested_gateway_index_) {  // Otherwise the request is newer than this login.
+    is_takeover_pending_ = false;
+    std::ranges::for_each(accounts_, &ClientAccount::on_takeover_end);
+  }
+  return !std::ranges::all_of(accounts_, &ClientAccount::is_moved);
+}
+
 void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {
-  is_login_written_ = false;  // A rejected login acquires no account.
-  if (soup::decode_login_rejected(payload) == soup::LoginRejectReason::kNotAuthorized) {
+  const auto reason = soup::decode_login_rejected(payload);
+  if (reason == soup::LoginRejectReason::kNotAuthorized) {
     stop_session(ClientStopReason::kNotAuthorized, "the username or password was rejected");
   } else if (can_resume_session()) {
     restart_session("the session cannot be resumed", now);
+  } else if (reason == soup::LoginRejectReason::kSessionUnavailable) {
+    // The gateway has taken the login for a resume.
+    stop_session(ClientStopReason::kUnsupportedCluster, "the gateway is older than 0.4.0");
   } else {
-    fail_over("the gateway does not accept sessions", now);
+    on_protocol_error("Login Rejected has an unknown reason", now);
   }
 }
 
@@ -232,13 +267,13 @@ void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*n
 
 template <typename Report>
 void ClientSession::on_report(const Report& report, MonotonicTime now) {
+  if (report.account_index >= accounts_.size()) {
+    return;  // The login has more accounts than the application uses.
+  }
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {
     if (report.order_id == OrderId{} && report.reason == RejectReason::kStaleEpoch) {
       return on_account_moved(report, now);
     }
-  }
-  if (report.account_index >= accounts_.size()) {
-    return;  // The login has more accounts than the application uses.
   }
   if constexpr (std::is_same_v<Report, ouch::Accepted> || std::is_same_v<Report, ouch::Replaced>) {
     if (report.order_id == OrderId{}) [[unlikely]] {
@@ -247,10 +282,6 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
     }
   }
   ClientAccount& account = accounts_[report.account_index];
-  if (std::is_same_v<Report, ouch::Accepted> && account.is_unfenced()) [[unlikely]] {
-    restart_session("a reinstated account needs a restatement", now);
-    return;
-  }
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {
     if (report.reason == RejectReason::kAccountNotAuthorized) {  // No end marker will follow.
       stop_session(ClientStopReason::kNotAuthorized,
@@ -262,16 +293,15 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
     }
   }
   if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
-    has_cancel_on_disconnect_ = report.has_cancel_on_disconnect;
-    if (report.execution_cursor) {
-      moved_indexes_.erase(report.account_index);  // A gateway up to 0.3.0 excludes no account.
+    if (report.execution_cursor && !account.get_grant()) {
+      return restart_session("an account was bound after the login, and needs a grant", now);
     }
+    has_cancel_on_disconnect_ = report.has_cancel_on_disconnect;
   }
   account.on_report(report);
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {
-    if (report.reason == RejectReason::kStaleEpoch &&
-        !moved_indexes_.contains(report.account_index)) {
-      reclaim_accounts(now);
+    if (report.reason == RejectReason::kStaleEpoch && !account.is_moved()) {
+      restart_superseded_session(now);
     }
   }
 }

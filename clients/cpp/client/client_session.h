@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -24,10 +23,12 @@ struct ClientSessionConfig {
   Duration login_timeout = 1s;       // From connect to Login Accepted.
   Duration retry_interval = 50ms;    // The delay after every gateway has failed in turn.
   Duration heartbeat_interval = 1s;
-  /// How long a login that this session abandoned may still take its accounts away.
-  Duration abandoned_login_timeout = 30s;
   std::size_t max_output_bytes = 4 << 20;
-  /// If not 0, each end marker has a PriorEpoch. No other client may use the same value.
+  /// Identifies this object's logins, so no other object may use the same value. 0 selects a random
+  /// one; set it only to make a test reproducible.
+  std::uint64_t run = 0;
+  /// Identifies the client in a grant's prior_epoch, if the client outlives this object. No other
+  /// client may use the same value. 0 selects `run`.
   std::uint64_t client_token = 0;
 };
 
@@ -74,14 +75,14 @@ class ClientSession {
   /// Writes queued output to the transport.
   void flush();
 
-  /// Makes the next on_poll start a new session at `gateway_index`, also after a stop. It takes
-  /// the moved accounts back.
+  /// Ends a stop, and makes the next on_poll start a new session at `gateway_index`. It takes every
+  /// account, also from another client, as the first login does. No other login does that.
   void move_to_gateway(std::size_t gateway_index);
-  /// From now on, a new session starts only if no other has had the account since `epoch`, that of
-  /// a query's answer. With Epoch{}, none starts. Requires an `account_count` of 1.
-  void restrict_logins(Epoch epoch);
-  /// Makes the next on_poll log out and stop. Wait first while has_pending_reductions.
-  void log_out();
+  /// Makes the next on_poll fail over to `gateway_index`. See can_move_without_loss.
+  void return_to_gateway(std::size_t gateway_index);
+  /// Makes the next on_poll log out and stop. Wait first while has_pending_reductions. Returns
+  /// are_reductions_complete, and forgets the dropped ones.
+  bool log_out();
 
   /// `bytes` may start or end inside a packet. Call flush or on_poll after a batch of input.
   void on_data(Bytes bytes, MonotonicTime now);
@@ -97,16 +98,17 @@ class ClientSession {
     return accounts_.at(account_index).is_ready();
   }
   [[nodiscard]] bool are_all_accounts_ready() const;
-  /// Returns whether a move would cancel no order, leave no request in doubt, and take no account
-  /// from another login.
+  /// Returns whether a new session would cancel no order and leave no request in doubt.
   [[nodiscard]] bool can_move_without_loss() const;
   /// Returns whether an accepted Cancel, Modify or Mass Cancel has yet to take effect.
   [[nodiscard]] bool has_pending_reductions() const;
-  [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
-  /// Returns whether a login at the current gateway is a resume, which takes no epoch.
-  [[nodiscard]] bool can_resume_session() const {
-    return resumable_gateway_index_ == gateway_index_;
+  /// Returns whether none is pending, and none was dropped because another client had the account.
+  [[nodiscard]] bool are_reductions_complete() const;
+  /// Of the newest session, from ClientTap::on_session_start. Absent if the account was refused.
+  [[nodiscard]] const std::optional<soup::Grant>& get_grant(std::uint8_t account_index) const {
+    return accounts_.at(account_index).get_grant();
   }
+  [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }
   [[nodiscard]] OrderId get_next_order_id(std::uint8_t account_index) const {
@@ -144,7 +146,10 @@ class ClientSession {
   /// Prefetches for the first packets of `bytes`, and returns the bytes after them.
   [[nodiscard]] Bytes prefetch_reports(Bytes bytes) const;
   void on_packet(const soup::Packet& packet, MonotonicTime now);
+  void on_debug(Bytes payload, MonotonicTime now);
   void on_login_accepted(Bytes payload, MonotonicTime now);
+  /// Returns whether the new session has an account that the application uses.
+  [[nodiscard]] bool apply_grants();
   void on_login_rejected(Bytes payload, MonotonicTime now);
   void on_sequenced_data(Bytes payload, MonotonicTime now);
   void on_report(const ouch::SystemEvent& report, MonotonicTime now);
@@ -152,6 +157,10 @@ class ClientSession {
   void on_report(const Report& report, MonotonicTime now);
 
   [[nodiscard]] bool is_connection_stable(MonotonicTime now) const;
+  /// Returns whether the current connection has or requests the session of position_.
+  [[nodiscard]] bool can_resume_session() const {
+    return resumable_gateway_index_ == gateway_index_;
+  }
 
   void run_timers(MonotonicTime now);
   void on_timeout(MonotonicTime now);
@@ -162,8 +171,8 @@ class ClientSession {
   void restart_session(std::string_view cause, MonotonicTime now);
   void on_protocol_error(std::string_view cause, MonotonicTime now);
   void stop_session(ClientStopReason reason, std::string_view cause);
-  void record_abandoned_login(MonotonicTime now);
-  bool reclaim_accounts(MonotonicTime now);
+  bool restart_superseded_session(MonotonicTime now);
+  void on_end_of_session(MonotonicTime now);
   void on_account_moved(const ouch::Rejected& report, MonotonicTime now);
 
   ClientSessionConfig config_;
@@ -180,10 +189,7 @@ class ClientSession {
   bool is_logout_requested_ = false;
   bool is_deadline_extended_ = false;
   bool has_cancel_on_disconnect_ = false;
-  /// Of the accounts that another login has taken, also beyond account_count. A failover excludes
-  /// them.
-  std::set<std::uint8_t> moved_indexes_;
-  std::optional<Epoch> expected_epoch_;
+  bool is_login_disabled_ = false;  // By a debug packet of the current connection.
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;
   std::size_t gateway_index_;
@@ -196,9 +202,13 @@ class ClientSession {
   soup::LoginAccepted position_;  // The session's name and next sequence number.
   std::optional<std::size_t> resumable_gateway_index_;
 
-  std::size_t abandoned_login_count_ = 0;
-  MonotonicTime abandoned_login_deadline_{};
-  MonotonicTime login_hold_deadline_{};  // Until then, the gateway is known to hold the login.
+  /// From the start or move_to_gateway, until a later login is accepted.
+  bool is_takeover_pending_ = true;
+  std::uint64_t login_number_ = 0;          // Of the newest login that was not a resume.
+  std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
+  std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
+};
+MonotonicTime login_hold_deadline_{};  // Until then, the gateway is known to hold the login.
 };
 
 }  // namespace kestrel

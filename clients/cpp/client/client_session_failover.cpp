@@ -78,7 +78,6 @@ MonotonicTime ClientSession::get_poll_deadline() const {
 void ClientSession::on_disconnect(MonotonicTime now, std::string_view cause) {
   if (is_connection_stable(now)) {
     // The gateway may be alive, and a resume is cheaper than a move.
-    record_abandoned_login(now);
     close_connection(cause);
     failure_count_ = 0;
     deadline_ = now;
@@ -100,29 +99,15 @@ void ClientSession::run_requested_transition(MonotonicTime now) {
       writer_.append_empty_packet(soup::PacketType::kLogoutRequest);
       flush();
     }
-    record_abandoned_login(now);
     stop_session(ClientStopReason::kLoggedOut, "logged out");
   }
   if (const auto gateway_index = std::exchange(requested_gateway_index_, std::nullopt)) {
     if (state_ == State::kLoggedIn) {
       flush();
     }
-    record_abandoned_login(now);
     restart_session("the application requested a move", now);
     gateway_index_ = *gateway_index;
     failure_count_ = 0;
-    stop_reason_.reset();
-    moved_indexes_.clear();
-  }
-}
-
-void ClientSession::restrict_logins(Epoch epoch) {
-  KESTREL_ASSERT(accounts_.size() == 1, "account_count is {}; expected 1", accounts_.size());
-  if (!std::exchange(expected_epoch_, epoch) && state_ == State::kLoggingIn &&
-      resumable_gateway_index_ != gateway_index_) {
-    close_connection("the login in progress has no condition");
-    deadline_ = {};
-    listener_.rethrow_exception();
   }
 }
 
@@ -130,25 +115,20 @@ void ClientSession::open_connection(MonotonicTime now) {
   state_ = State::kLoggingIn;
   deadline_ = now + config_.login_timeout;
   is_deadline_extended_ = false;
+  is_login_disabled_ = false;
+  login_grants_.assign(accounts_.size(), std::nullopt);
   reader_.reset();
-  soup::LoginRequest request{config_.username, config_.password};
-  if (resumable_gateway_index_ == gateway_index_) {
-    request.session_name = position_.session_name;
-    request.sequence_number = position_.sequence_number;
-  } else if (expected_epoch_) {
-    request.session_name = soup::kConditionalSessionName;
-    request.sequence_number = to_underlying(*expected_epoch_);
+  soup::LoginRequest request{config_.username, config_.password, position_.session_name,
+                             position_.sequence_number};
+  if (!can_resume_session()) {
+    soup::encode_numbered_login(
+        {.run = config_.run, .number = ++login_number_, .is_reconnect = !is_takeover_pending_},
+        request);
   }
   writer_.append_login(request);
-  writer_.append_debug(soup::kReportWaitsText);
   if (config_.client_token != 0) {
     writer_.append_debug(fmt::format("{}{:x}", soup::kClientTokenPrefix, config_.client_token));
   }
-  if (!request.is_resume() && !moved_indexes_.empty()) {
-    writer_.append_debug(
-        fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
-  }
-  login_hold_deadline_ = {};
   transport_.connect(gateway_index_);
 }
 
@@ -174,7 +154,6 @@ void ClientSession::close_connection(std::string_view cause) {
 
 void ClientSession::fail_over(std::string_view cause, MonotonicTime now) {
   const bool was_stable = is_connection_stable(now);
-  record_abandoned_login(now);
   close_connection(cause);
   const std::size_t gateway_count = config_.gateway_count;
   if (was_stable || failure_count_ == 0) {
@@ -209,56 +188,44 @@ void ClientSession::on_protocol_error(std::string_view cause, MonotonicTime now)
 }
 
 void ClientSession::stop_session(ClientStopReason reason, std::string_view cause) {
-  stop_reason_ = reason;
-  has_cancel_on_disconnect_ &= reason != ClientStopReason::kSessionEnded;  // The orders have moved.
-  close_connection(cause);
   resumable_gateway_index_.reset();
+  if (is_takeover_pending_ && requested_gateway_index_) {
+    return close_connection(cause);  // The application has already requested the next session.
+  }
+  stop_reason_ = reason;
+  requested_gateway_index_.reset();
+  std::ranges::for_each(accounts_, &ClientAccount::on_takeover_end);
+  close_connection(cause);
   listener_.invoke_callback<&ClientListener::on_stopped>(reason);
 }
 
-/// A paused gateway may process a login after the client has left, and so take the accounts from
-/// the client's next session. One that still sends heartbeats drops the login.
-void ClientSession::record_abandoned_login(MonotonicTime now) {
-  const bool is_login_incomplete = state_ == State::kLoggedIn
-                                       ? !are_all_accounts_ready()
-                                       : is_login_written_ &&
-                                             resumable_gateway_index_ != gateway_index_ &&
-                                             now >= login_hold_deadline_;
-  if (!is_login_incomplete) {
-    return;
-  }
-  if (state_ ==
-      State::kLoggedIn) {  // While the sequencer is down, only the old session can cancel.
-    resumable_gateway_index_.reset();
-  }
-  abandoned_login_count_ = now < abandoned_login_deadline_ ? abandoned_login_count_ + 1 : 1;
-  abandoned_login_deadline_ = now + config_.abandoned_login_timeout;
-}
-
-/// Starts a new session if an abandoned login can explain the loss of an account. Each explains one
-/// loss, so two clients of one account cannot displace each other indefinitely.
-bool ClientSession::reclaim_accounts(MonotonicTime now) {
-  if (abandoned_login_count_ == 0 || now >= abandoned_login_deadline_) {
+/// A resumed session can be older than a login that this client abandoned, and lose an account to
+/// it. A newer login then takes back exactly the accounts that no other client has had. Returns
+/// whether it has started that login.
+bool ClientSession::restart_superseded_session(MonotonicTime now) {
+  if (!can_resume_session() || session_login_number_ == login_number_) {
     return false;
   }
-  --abandoned_login_count_;
-  restart_session("an abandoned login took the accounts", now);
+  restart_session("an abandoned login may have taken an account", now);
   return true;
+}
+
+void ClientSession::on_end_of_session(MonotonicTime now) {
+  if (is_login_disabled_) {
+    stop_session(ClientStopReason::kLoginDisabled, "the login was disabled");
+  } else if (!restart_superseded_session(now)) {
+    stop_session(ClientStopReason::kSessionEnded, "the gateway ended the session");
+  }
 }
 
 /// The gateway sends no End of Session while the login has an account left, even an unused one.
 void ClientSession::on_account_moved(const ouch::Rejected& report, MonotonicTime now) {
-  const bool is_used = report.account_index < accounts_.size();
-  if (is_used && !moved_indexes_.contains(report.account_index) && reclaim_accounts(now)) {
+  ClientAccount& account = accounts_[report.account_index];
+  if (!account.is_moved() && restart_superseded_session(now)) {
     return;
   }
-  moved_indexes_.insert(report.account_index);
-  if (!is_used) {
-    return;
-  }
-  if (std::ranges::count_if(moved_indexes_, [this](std::size_t index) {
-        return index < accounts_.size();
-      }) == std::ssize(accounts_)) {
+  account.on_move();
+  if (std::ranges::all_of(accounts_, &ClientAccount::is_moved)) {
     stop_session(ClientStopReason::kSessionEnded, "another login has taken the accounts");
   } else {
     listener_.invoke_callback<&ClientListener::on_rejected>(report);

@@ -21,7 +21,7 @@ bool matches_generation(const ouch::Executed& report, Epoch epoch) {
 
 }  // namespace
 
-bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
+bool may_be_same_order(const ClientOrder& known, const ClientOrder& restated) {
   return known.state != ClientOrder::State::kPendingMassCancel &&
          (known.order_reference == 0 || known.order_reference == restated.order_reference) &&
          known.terms.client_order_id == restated.terms.client_order_id &&
@@ -29,13 +29,17 @@ bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
          is_buy(known.terms.side) == is_buy(restated.terms.side);
 }
 
-ExecutionAttribution::ExecutionAttribution(ClientOrderTable& orders, std::uint32_t trading_day,
-                                           Epoch epoch,
+bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
+  return may_be_same_order(known, restated) &&
+         (known.state == ClientOrder::State::kOpen || !known.precedes_other_client);
+}
+
+ExecutionAttribution::ExecutionAttribution(ClientOrderTable& orders,
+                                           const PreviousSession& previous_session,
                                            const std::map<OrderId, ClientOrder>& open_orders,
                                            const ouch::AccountQueryResponse& end_marker)
     : orders_{orders},
-      trading_day_{trading_day},
-      epoch_{epoch},
+      previous_session_{previous_session},
       open_orders_{open_orders},
       end_marker_{end_marker} {
   for (const auto& [order_id, open_order] : open_orders | std::views::reverse) {
@@ -51,7 +55,7 @@ void ExecutionAttribution::attribute_execution(const ouch::Executed& report) {
   if (order == nullptr || is_of_other_order(*order, report)) {
     return;
   }
-  if (may_have_reused_id(*order, report) && may_follow_other_login(report)) {
+  if (may_have_reused_id(*order, report) && may_follow_other_client(report)) {
     order->has_ambiguous_execution = true;
   } else {
     order->executed_quantity += report.quantity;
@@ -74,7 +78,7 @@ bool ExecutionAttribution::is_of_current_generation(const ouch::Executed& report
 
 bool ExecutionAttribution::is_of_other_order(const ClientOrder& order,
                                              const ouch::Executed& report) const {
-  if (!matches_terms(order, report) || !matches_generation(report, epoch_) ||
+  if (!matches_terms(order, report) || !matches_generation(report, previous_session_.epoch) ||
       (order.state == ClientOrder::State::kPendingReplace &&
        is_still_open(order.original_order_id))) {
     return true;
@@ -86,7 +90,8 @@ bool ExecutionAttribution::is_of_other_order(const ClientOrder& order,
   // An unanswered request may have arrived after a later open, but an answered one preceded it.
   const std::uint32_t day =
       report.is_of_current_day ? end_marker_.trading_day : report.execution_day;
-  return order.state == ClientOrder::State::kOpen && trading_day_ != 0 && day > trading_day_;
+  return order.state == ClientOrder::State::kOpen && previous_session_.trading_day != 0 &&
+         day > previous_session_.trading_day;
 }
 
 bool ExecutionAttribution::may_have_reused_id(const ClientOrder& order,
@@ -96,15 +101,13 @@ bool ExecutionAttribution::may_have_reused_id(const ClientOrder& order,
            report.order_id > highest_open_order_id_;
   }
   return !report.is_of_current_day && report.execution_day == 0 &&
-         (!is_of_current_generation(report) || end_marker_.trading_day != trading_day_ + 1);
+         (!is_of_current_generation(report) ||
+          end_marker_.trading_day != previous_session_.trading_day + 1);
 }
 
-/// The new session explains one epoch. Interrupted logins are not counted: each may have taken
-/// none.
-bool ExecutionAttribution::may_follow_other_login(const ouch::Executed& report) const {
-  const Epoch fence_epoch = end_marker_.account_epoch.value_or(Epoch{});
-  return epoch_ != Epoch{} && to_underlying(fence_epoch) > to_underlying(epoch_) + 1 &&
-         report.account_epoch.value_or(fence_epoch) > epoch_;
+bool ExecutionAttribution::may_follow_other_client(const ouch::Executed& report) const {
+  return previous_session_.precedes_other_client &&
+         (!report.account_epoch || *report.account_epoch > previous_session_.epoch);
 }
 
 }  // namespace kestrel

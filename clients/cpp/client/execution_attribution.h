@@ -12,6 +12,9 @@ namespace kestrel {
 }
 
 /// Another day, or another client of the account, may have used the id of `known` for `restated`.
+/// Returns whether their terms and any known reference are equal.
+[[nodiscard]] bool may_be_same_order(const ClientOrder& known, const ClientOrder& restated);
+/// As may_be_same_order, but after another client only a reference identifies an order.
 [[nodiscard]] bool is_same_order(const ClientOrder& known, const ClientOrder& restated);
 
 /// Adds restated executions to the known orders that they belong to. Another client may have used
@@ -19,9 +22,16 @@ namespace kestrel {
 /// An execution has no ClOrdID, so nothing distinguishes two closed orders with equal terms.
 class ExecutionAttribution {
  public:
-  /// `trading_day` and `epoch` are the last that the sender of `orders` knew, or 0. `open_orders`
-  /// and `end_marker` are of the new session. Every reference must outlive this object.
-  ExecutionAttribution(ClientOrderTable& orders, std::uint32_t trading_day, Epoch epoch,
+  /// What the sender of the orders knows about its last recovered session.
+  struct PreviousSession {
+    std::uint32_t trading_day = 0;  // 0 if unknown.
+    Epoch epoch{};                  // 0 if unknown.
+    bool precedes_other_client = false;
+  };
+
+  /// `open_orders` and `end_marker` are of the new session. Every reference must outlive this
+  /// object.
+  ExecutionAttribution(ClientOrderTable& orders, const PreviousSession& previous_session,
                        const std::map<OrderId, ClientOrder>& open_orders,
                        const ouch::AccountQueryResponse& end_marker);
 
@@ -35,11 +45,10 @@ class ExecutionAttribution {
                                        const ouch::Executed& report) const;
   [[nodiscard]] bool may_have_reused_id(const ClientOrder& order,
                                         const ouch::Executed& report) const;
-  [[nodiscard]] bool may_follow_other_login(const ouch::Executed& report) const;
+  [[nodiscard]] bool may_follow_other_client(const ouch::Executed& report) const;
 
   ClientOrderTable& orders_;
-  std::uint32_t trading_day_;
-  Epoch epoch_;
+  PreviousSession previous_session_;
   const std::map<OrderId, ClientOrder>& open_orders_;
   const ouch::AccountQueryResponse& end_marker_;
   OrderId highest_open_order_id_{};  // Of the known orders. No other client can use a lower one.

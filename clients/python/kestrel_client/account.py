@@ -6,12 +6,13 @@ from dataclasses import dataclass, field, replace
 from . import ouch
 from .errors import NotReadyError, UnknownOrderError
 from .events import AccountReady, Event, RecoveryOutcome
-from .execution_attribution import ExecutionAttribution
+from .execution_attribution import ExecutionAttribution, PreviousSession
 from .messages import (
     Accepted, AccountQuery, AccountQueryResponse, Canceled, CancelOrder, EnterOrder, Executed,
     ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
 )
 from .order_table import Order, OrderTable, make_restated_order
+from .soup import Grant
 from .values import Side
 
 _ENGINE_ID_SHIFT = 56  # The top byte of a match number is the engine id.
@@ -37,34 +38,40 @@ class Account:
         self.execution_cursor: ExecutionCursor | None = None
         self.is_ready = False
         self.is_unfenced = False
-        self.has_cancel_on_disconnect = False
-        self._is_excluded = False  # The login has requested that the account keeps its owner.
+        self.is_moved = False
+        self.has_grant = False  # In the newest session.
+        # A reduction was discarded, because it might have changed another client's order.
+        self.has_dropped_reductions = False
+        self._has_cancel_on_disconnect = False
         self._index = account_index
         self._send_request = send_request
         self._emit_event = emit_event
         self._table = OrderTable(account_index, emit_event)
         self._restatement: _Restatement | None = None
-        # The value is True if the filter was submitted for the orders that a takeover inherits.
+        # Filters for orders not yet restated. The value is True for that of a pending takeover.
         self._deferred_mass_cancels: dict[MassCancel, bool] = {}
-        self._is_taking_over = True  # From the start or `on_takeover` until a fenced recovery.
-        self._has_failed_mass_cancel = False  # Sent while another login has the account.
+        # From the start, or from a grant that follows another client, until a fenced recovery.
+        self._may_have_foreign_orders = True
+        self._has_failed_mass_cancel = False  # Submitted since another login took the account.
         self._pending_balance_query_count = 0
         self._min_order_id = 1  # Lower than the next only before a day's first request.
-        self._epoch = 0  # The newest known to be this client's; 0 if unknown.
+        self._grant_epoch = 0  # Of the newest session that had a grant.
+        self._epoch = 0  # The newest known to cover the table's orders; 0 if unknown.
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
         self._is_id_restart_due = False  # Waits for the previous day's orders to close.
 
     def is_resumable(self) -> bool:
         """A resume resends requests. A query has no id; a resend must keep its outcome."""
         if self.is_unfenced:
-            return self._is_excluded and self._pending_balance_query_count == 0
+            return not self.has_grant and self._pending_balance_query_count == 0
         return (self.is_ready and self._pending_balance_query_count == 0
                 and not any(order.may_precede_open for order in self._table.orders.values())
                 and not self._table.has_order_dependent_requests())
 
     def can_move_without_loss(self) -> bool:
         """Return whether a move would neither cancel an order nor leave a request in doubt."""
-        return (self.is_ready and not self.is_unfenced and not self.has_cancel_on_disconnect
+        return (self.is_ready and not self.is_unfenced and not self.is_moved
+                and not self._has_cancel_on_disconnect
                 and not any(order.pending_request or order.has_pending_reduction()
                             for order in self._table.orders.values()))
 
@@ -115,19 +122,19 @@ class Account:
             if request.quantity == 0:
                 self._cancel_original_orders(order)
 
-    def cancel_orders(self, request: MassCancel, is_moved: bool = False) -> int:
-        """With `is_moved`, the gateway will reject `request`, so a sent one selects no order."""
+    def cancel_orders(self, request: MassCancel, is_takeover_pending: bool = False) -> int:
+        """With `is_takeover_pending`, `request` also selects among the inherited orders."""
         if self.is_ready:
             request_id = self.submit_request(request)
         else:
             ouch.encode_message(request)  # Validates the filter.
             request_id = 0
-        self._has_failed_mass_cancel |= is_moved
-        if is_moved and self.is_ready:
-            return request_id
-        if not self.is_ready or self.is_unfenced:
-            self._deferred_mass_cancels[request] = (self._deferred_mass_cancels.get(request, False)
-                                                    or (self._is_taking_over and not is_moved))
+        if self.is_moved and not is_takeover_pending:
+            self._has_failed_mass_cancel = True
+            if self.is_ready:
+                return request_id  # The gateway rejects it, so it selects no order.
+        if is_takeover_pending or self._may_have_foreign_orders:
+            self._deferred_mass_cancels[replace(request, order_id=0)] = is_takeover_pending
         # The reply shows receipt, not completion, so each order records its own pending cancel.
         for order_id, order in self._table.orders.items():
             if order.matches_filter(request):
@@ -135,19 +142,6 @@ class Account:
                 if not self.is_ready and self._is_addressable(order_id):
                     self._send_pending_reduction(order_id, order, order)
         return request_id
-
-    def on_takeover(self, is_moved: bool) -> None:
-        """The application has requested a new session for an account that it no longer owns.
-
-        With `is_moved`, another login has had it. The known orders have their pending cancels, so
-        a filter could only add that login's orders, unless its own takeover is still incomplete.
-        """
-        if is_moved:
-            self._deferred_mass_cancels = {
-                request: True for request, is_for_takeover in self._deferred_mass_cancels.items()
-                if is_for_takeover}
-            self._has_failed_mass_cancel = False
-        self._is_taking_over = True
 
     def query_balance(self) -> None:
         self._require_ready()
@@ -158,18 +152,31 @@ class Account:
         """The application has seen every event so far."""
         self._table.failed_replaces.clear()
 
-    def on_session_start(self, is_excluded: bool = False) -> None:
-        if self.has_cancel_on_disconnect and not is_excluded:
+    def apply_grant(self, grant: Grant | None) -> None:
+        """Precedes `on_session_start`. Without a `grant`, another client has taken the account."""
+        self.has_grant, self.is_moved = grant is not None, grant is None
+        if grant is None:
+            return
+        self._has_failed_mass_cancel = False
+        if grant.prior_epoch > self._grant_epoch:
+            self._on_other_client()
+        elif self._has_cancel_on_disconnect:
             # This session's fence may precede the cancel for the previous one, and prevent it.
             for order in self._table.orders.values():
                 order.cancel_quantity = 0
+        self._grant_epoch = grant.epoch
+
+    def on_takeover_end(self) -> None:
+        """The requested takeover was accepted, or the session has stopped."""
+        self._deferred_mass_cancels = dict.fromkeys(self._deferred_mass_cancels, False)
+
+    def on_session_start(self) -> None:
         self._restatement = _Restatement()
-        self._is_excluded = is_excluded
         self._send_request(AccountQuery(
             is_restated=True, execution_cursor=self.execution_cursor, account_index=self._index))
 
     def on_session_resume(self) -> None:
-        if self._is_excluded:  # The reject of a resend could name a live order.
+        if not self.has_grant:  # The reject of a resend could name a live order.
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
         # The gateway drops an order id that it has seen, and a cancel is idempotent.
@@ -216,6 +223,16 @@ class Account:
             self._restatement.missed_executions.append(report)
         else:
             self._restatement.live_reports.append(report)
+
+    def _on_other_client(self) -> None:
+        """It may have entered an order with any id and terms, and changed the side of any order."""
+        self._may_have_foreign_orders = True
+        self.has_dropped_reductions |= not all(self._deferred_mass_cancels.values())
+        self._deferred_mass_cancels = {
+            request: True for request, is_for_pending_takeover
+            in self._deferred_mass_cancels.items() if is_for_pending_takeover}
+        for order in self._table.orders.values():
+            order.precedes_other_client = True
 
     def _require_ready(self) -> None:
         if not self.is_ready:
@@ -304,9 +321,27 @@ class Account:
         if any(map(restated_order.matches_filter, self._deferred_mass_cancels)):
             restated_order.cancel_quantity = 0
         order = self._table.orders.setdefault(report.order_id, restated_order)
-        if order.matches_report(report):
-            order.sent_side, order.unanswered_side_change_count = report.side, 0
-            self._send_pending_reduction(report.order_id, order, restated_order)
+        if not order.matches_report(report):
+            return
+        if order.precedes_other_client:
+            if report.side != (order.modified_side or order.side):
+                # A filter has seen only the side that this client knew.
+                order.cancel_quantity = min(order.cancel_quantity, restated_order.cancel_quantity)
+                self.has_dropped_reductions |= (order.has_pending_side_change()
+                                                and order.cancel_quantity > 0)
+            order.precedes_other_client, order.modified_side = False, ""
+        order.sent_side, order.unanswered_side_change_count = report.side, 0
+        self._send_pending_reduction(report.order_id, order, restated_order)
+
+    def _replace_reused_order(self, old_order: Order, report: Accepted) -> None:
+        """`report` has the id of `old_order`, but is not known to be that order."""
+        del self._table.orders[report.order_id]
+        self._on_restated_order(report)
+        self.has_dropped_reductions |= (
+            old_order.may_match_report(report)
+            and self._table.orders[report.order_id].cancel_quantity > 0
+            and (old_order.cancel_quantity < report.quantity
+                 or old_order.has_pending_side_change()))
 
     def _finish_recovery(self, restatement: _Restatement, end_marker: AccountQueryResponse) -> None:
         self._restatement = None
@@ -325,22 +360,24 @@ class Account:
             self.next_order_id = max(self.next_order_id, self._min_order_id)
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
-        self._is_excluded = self._has_failed_mass_cancel = self._is_taking_over = False
-        attribution = ExecutionAttribution(self._table.orders, self._trading_day, self._epoch,
+        previous_session = PreviousSession(self._trading_day, self._epoch,
+                                           self._may_have_foreign_orders)
+        attribution = ExecutionAttribution(self._table.orders, previous_session,
                                            restatement.open_orders, end_marker)
         for execution in restatement.missed_executions:
             self._emit_event(execution)
             attribution.attribute_execution(execution)
+        self._may_have_foreign_orders = False
         self._epoch = end_marker.account_epoch
         self.execution_cursor = dict(end_marker.execution_cursor)
         self._trading_day = end_marker.trading_day
-        self.has_cancel_on_disconnect = end_marker.has_cancel_on_disconnect
-        reused_ids = [order_id for order_id, report in restatement.open_orders.items()
-                      if not self._table.orders[order_id].matches_report(report)]
+        self._has_cancel_on_disconnect = end_marker.has_cancel_on_disconnect
+        reused_orders = [(self._table.orders[order_id], report)
+                         for order_id, report in restatement.open_orders.items()
+                         if not self._table.orders[order_id].matches_report(report)]
         self._table.resolve_orders(restatement.open_orders, end_marker.is_history_unavailable)
-        for order_id in reused_ids:
-            del self._table.orders[order_id]
-            self._on_restated_order(restatement.open_orders[order_id])
+        for old_order, restated_order in reused_orders:
+            self._replace_reused_order(old_order, restated_order)
         for report in restatement.live_reports:
             self._apply_report(report)
         self._set_ready(RecoveryOutcome.HISTORY_UNAVAILABLE if end_marker.is_history_unavailable

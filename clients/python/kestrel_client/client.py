@@ -97,7 +97,7 @@ class Client:
         """Cancel each matching order. Return the request's id, or 0 if the account is not ready."""
         return self._get_writable_account(account_index).cancel_orders(
             MassCancel(order_id, symbol=symbol, side_filter=side, account_index=account_index),
-            self._session.is_account_moved(account_index))
+            self._session.is_takeover_pending)
 
     @defer_signals()
     def query_balance(self, account_index: int = 0) -> None:
@@ -167,14 +167,15 @@ class Client:
     def move_to_gateway(self, gateway_index: int) -> None:
         """Start a new session at `gateway_addresses[gateway_index]`, also after a stop.
 
-        It takes the moved accounts back.
+        It takes every account, also from another client, as the first login does.
         """
         self._session.move_to_gateway(gateway_index)
 
     def log_out(self, timeout: float = 5.0) -> None:
         """Wait until the pending cancels and modifies have taken effect, and close the connection.
 
-        Raise TimeoutError if some have not after `timeout`, or StoppedError after a stop.
+        Raise TimeoutError if some have not after `timeout`. Raise StoppedError after a stop, or if
+        some were dropped because another client had the account.
         """
         session = self._session
         try:
@@ -185,7 +186,11 @@ class Client:
         except StoppedError as error:
             raise StoppedError(f"a cancel or modify is still pending: {error}") from None
         finally:
+            has_dropped_reductions = session.has_dropped_reductions()
             session.log_out()
+        if has_dropped_reductions:
+            raise StoppedError("the client has logged out, but a cancel or modify was dropped "
+                               "because another client had the account")
 
     def _get_account(self, account_index: int) -> Account:
         accounts = self._session.accounts

@@ -10,19 +10,23 @@ class ResolvedState(Enum):
     OPEN = auto()
     EXECUTED = auto()  # Closed after at least one execution, which the application has received.
     NOT_LIVE = auto()  # Closed without an execution, or never accepted.
-    UNKNOWN = auto()  # Not live, but it may have executed. Reconcile with the trade export.
+    # It may have executed, or be the open order that the next resolution with its id describes.
+    UNKNOWN = auto()
 
 
 class RecoveryOutcome(Enum):
     COMPLETE = auto()
     HISTORY_UNAVAILABLE = auto()  # Missed executions are not retained; use the trade export.
-    NOT_FENCED = auto()  # The gateway could not acquire the account. Nothing was resolved.
+    NOT_FENCED = auto()  # Another login has taken the account. Nothing was resolved.
 
 
 class StopReason(Enum):
     LOGGED_OUT = "the client has logged out"
     NOT_AUTHORIZED = "the gateway rejected the username or password, or account_count"
     SESSION_ENDED = "the gateway ended the session: another login has taken its accounts"
+    LOGIN_DISABLED = "the gateway ended the session: the login was disabled"
+    UNSUPPORTED_CLUSTER = ("the gateway does not support numbered logins: "
+                           "upgrade the cluster to 0.4.0 or later")
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,7 @@
 """Adds restated executions to their orders. Follows the rules of the C++ ExecutionAttribution."""
 
+from typing import NamedTuple
+
 from .messages import Accepted, AccountQueryResponse, Executed, ReplaceOrder
 from .order_table import Order
 
@@ -19,18 +21,24 @@ def _matches_generation(report: Executed, epoch: int) -> bool:
     return epoch == 0 or report.match_number & _GENERATION_MASK == epoch & _GENERATION_MASK
 
 
+class PreviousSession(NamedTuple):
+    """What the sender of the orders knows about its last recovered session."""
+
+    trading_day: int  # 0 if unknown.
+    epoch: int  # 0 if unknown.
+    precedes_other_client: bool
+
+
 class ExecutionAttribution:
     """Another client may have used an order's id, and an execution has no ClOrdID.
 
-    `trading_day` and `epoch` are the last that the sender of `orders` knew, or 0. `open_orders` and
-    `end_marker` are of the new session.
+    `open_orders` and `end_marker` are of the new session.
     """
 
-    def __init__(self, orders: dict[int, Order], trading_day: int, epoch: int,
+    def __init__(self, orders: dict[int, Order], previous_session: PreviousSession,
                  open_orders: dict[int, Accepted], end_marker: AccountQueryResponse) -> None:
         self._orders = orders
-        self._trading_day = trading_day
-        self._epoch = epoch
+        self._trading_day, self._epoch, self._precedes_other_client = previous_session
         self._open_orders = open_orders
         self._end_marker = end_marker
         # No other client can use a lower id.
@@ -41,7 +49,7 @@ class ExecutionAttribution:
         order = self._orders.get(report.order_id)
         if order is None or self._is_of_other_order(order, report):
             return
-        if self._may_have_reused_id(order, report) and self._may_follow_other_login(report):
+        if self._may_have_reused_id(order, report) and self._may_follow_other_client(report):
             order.has_ambiguous_execution = True
         else:
             order.executed_quantity += report.quantity
@@ -75,8 +83,5 @@ class ExecutionAttribution:
                 and (not self._is_of_current_generation(report)
                      or self._end_marker.trading_day != self._trading_day + 1))
 
-    def _may_follow_other_login(self, report: Executed) -> bool:
-        """The new session explains one epoch. An interrupted login may have taken none."""
-        fence_epoch = self._end_marker.account_epoch
-        return (self._epoch != 0 and fence_epoch > self._epoch + 1
-                and (report.account_epoch or fence_epoch) > self._epoch)
+    def _may_follow_other_client(self, report: Executed) -> bool:
+        return self._precedes_other_client and not 0 < report.account_epoch <= self._epoch

@@ -28,6 +28,7 @@ class Order:
     is_provisional: bool = False  # Known only from a restatement that has not been delivered.
     has_ambiguous_execution: bool = False  # A restated one may be of another order with this id.
     may_precede_open: bool = False  # Older than System Event S, and not accepted after it.
+    precedes_other_client: bool = False  # Until a restatement identifies it by its reference.
     sent_side: str = ""  # Once every sent Modify has applied; empty for `side`.
     unanswered_side_change_count: int = 0  # Sent in the current session.
     order_reference: int = 0  # Unique across days; 0 until the order is answered.
@@ -68,6 +69,11 @@ class Order:
                 and request.side_filter in (None, self.modified_side or self.side))
 
     def matches_report(self, report: Accepted) -> bool:
+        """As `may_match_report`, but after another client only a reference identifies an order."""
+        return (self.may_match_report(report)
+                and (self.pending_request is None or not self.precedes_other_client))
+
+    def may_match_report(self, report: Accepted) -> bool:
         """Another day, or another client of the account, may have used this order's id."""
         if self.order_reference not in (0, report.order_reference):
             return False
@@ -156,6 +162,10 @@ class OrderTable:
         reused_ids = set()
         for order_id, order in sorted(self.orders.items()):
             request = order.pending_request
+            report = restated_orders.get(order_id)
+            is_open = report is not None and order.matches_report(report)
+            if report is not None and not is_open:
+                order.has_ambiguous_execution |= order.may_match_report(report)
             may_have_executed = is_history_unavailable or order.has_ambiguous_execution
             closed_state = ResolvedState.UNKNOWN if may_have_executed else ResolvedState.NOT_LIVE
             resolution = OrderResolution(
@@ -171,8 +181,6 @@ class OrderTable:
                          else ResolvedState.EXECUTED)
                 resolution = replace(resolution, state=state,
                                      executed_quantity=order.executed_quantity)
-            report = restated_orders.get(order_id)
-            is_open = report is not None and order.matches_report(report)
             # A provisional order's quantities are of another fence, and were never delivered.
             if not is_open and not order.is_provisional:
                 self._record_failed_replace(order)

@@ -1,6 +1,7 @@
 """Login, heartbeats, resume and failover. Follows the same rules as the C++ ClientSession."""
 
 import binascii
+import secrets
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ from .account import Account
 from .connection import Address, Connection
 from .errors import BackPressureError, DecodeError, StoppedError
 from .events import ConnectionClosed, Event, Stopped, StopReason
-from .messages import Accepted, AccountQueryResponse, Rejected, Report, Request, SystemEvent
+from .messages import AccountQueryResponse, Rejected, Report, Request, SystemEvent
 from .probe import GatewayProbe
 from .signals import defer_signals
 from .values import RejectReason
@@ -24,7 +25,6 @@ class SessionConfig:
     login_timeout: float = 1.0  # From connect to Login Accepted.
     retry_interval: float = 0.05  # The delay after every gateway has failed in turn.
     heartbeat_interval: float = 1.0
-    abandoned_login_timeout: float = 30.0  # How long such a login may still take the accounts.
     max_output_bytes: int = 4 << 20
     return_interval: float = 30.0  # Between attempts to return after a failover; 0 for never.
 
@@ -39,6 +39,7 @@ class Session:
                          for index in range(account_count)]
         self.gateway_index = 0
         self.is_batching = False
+        self.is_takeover_pending = True  # From the start or a move, until Login Accepted.
         self.last_close_cause = "none"
         self._addresses = addresses
         self._credentials = credentials
@@ -49,9 +50,11 @@ class Session:
         self._resumable_gateway_index: int | None = None
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
-        # Of the accounts that another login has taken, also beyond account_count.
-        self._moved_indexes: set[int] = set()
-        self._login_hold_deadline = 0.0  # Until then, the gateway is known to hold the login.
+        self._is_login_disabled = False  # By a debug packet of the current connection.
+        self._run = 1 + secrets.randbelow(2**64 - 1)  # Identifies this object's logins.
+        self._login_number = 0  # Of the newest login that was not a resume.
+        self._session_login_number = 0  # Of the login that started the session of `_position`.
+        self._login_grants: dict[int, soup.Grant] = {}  # By account index, for Login Accepted.
         self._home_gateway_index = 0  # The application's choice.
         self._probe = GatewayProbe(credentials, config.return_interval)
         self._failure_count = 0
@@ -60,14 +63,15 @@ class Session:
         self._is_deadline_extended = False
         self._heartbeat_deadline = 0.0
         self._login_time = 0.0
-        self._abandoned_login_count = 0
-        self._abandoned_login_deadline = 0.0
 
     def are_all_accounts_ready(self) -> bool:
         return all(account.is_ready for account in self.accounts)
 
     def has_pending_reductions(self) -> bool:
         return any(account.has_pending_reductions() for account in self.accounts)
+
+    def has_dropped_reductions(self) -> bool:
+        return any(account.has_dropped_reductions for account in self.accounts)
 
     def is_running(self) -> bool:
         return self._stop_reason is None
@@ -112,39 +116,35 @@ class Session:
         if self._connection is not None and self._is_logged_in and not self.is_batching:
             self._connection.flush()
 
-    def is_account_moved(self, account_index: int) -> bool:
-        return account_index in self._moved_indexes
-
     @defer_signals()
     def move_to_gateway(self, gateway_index: int) -> None:
         if not 0 <= gateway_index < len(self._addresses):
             raise IndexError(f"gateway_index {gateway_index} is not below {len(self._addresses)}")
-        self._record_abandoned_login()
-        self._restart_session("the application requested a move")
-        self.gateway_index = self._home_gateway_index = gateway_index
-        self._failure_count = 0
-        for index, account in enumerate(self.accounts):
-            is_moved = index in self._moved_indexes or self._stop_reason is StopReason.SESSION_ENDED
-            if is_moved or self._stop_reason is not None:
-                account.on_takeover(is_moved)
+        self._start_session_at(gateway_index, "the application requested a move")
+        self._home_gateway_index = gateway_index
         self._stop_reason = None
-        self._moved_indexes.clear()
+        self.is_takeover_pending = True
 
     @defer_signals()
     def log_out(self) -> None:
+        for account in self.accounts:
+            account.has_dropped_reductions = False
         if self._stop_reason is None:
             self.is_batching = False
             self._send_packet(soup.encode_packet(soup.LOGOUT_REQUEST))
-            self._record_abandoned_login()
             self._stop_session(StopReason.LOGGED_OUT)
 
     def _return_to_home_gateway(self) -> None:
         if self.gateway_index == self._home_gateway_index or not self._config.return_interval:
             self._probe.reset()
         elif (self._probe.poll_gateway(self._addresses[self._home_gateway_index])
-              and not self._moved_indexes  # move_to_gateway would take them back.
               and all(account.can_move_without_loss() for account in self.accounts)):
-            self.move_to_gateway(self._home_gateway_index)
+            self._start_session_at(self._home_gateway_index, "the first gateway is available")
+
+    def _start_session_at(self, gateway_index: int, cause: str) -> None:
+        self._restart_session(cause)
+        self.gateway_index = gateway_index
+        self._failure_count = 0
 
     def _send_request(self, request: Request) -> None:
         self._send_packet(ouch.encode_packet(request))
@@ -206,37 +206,62 @@ class Session:
         elif packet_type == soup.LOGIN_REJECTED and not self._is_logged_in:
             self._on_login_rejected(payload)
         elif packet_type == soup.END_OF_SESSION:
-            if not self._reclaim_accounts():
-                self._stop_session(StopReason.SESSION_ENDED)
-        elif packet_type == soup.SERVER_HEARTBEAT and not self._is_logged_in:
-            self._login_hold_deadline = time.monotonic() + self._config.silence_timeout
-        elif packet_type not in (soup.SERVER_HEARTBEAT, soup.DEBUG):
+            self._on_end_of_session()
+        elif packet_type == soup.DEBUG:
+            self._on_debug(payload)
+        elif packet_type != soup.SERVER_HEARTBEAT:
             raise DecodeError(f"unexpected SoupBinTCP packet type {packet_type!r}")
+
+    def _on_debug(self, payload: bytes) -> None:
+        self._is_login_disabled |= payload == soup.LOGIN_DISABLED
+        if payload.startswith(soup.GRANT_PREFIX):
+            grant = soup.decode_grant(payload)
+            self._login_grants[grant.account_index] = grant
 
     def _on_login_accepted(self, position: soup.SessionPosition) -> None:
         is_resumed = self._can_resume()
         if not (position == self._position if is_resumed else position.sequence_number == 1):
             raise DecodeError(f"{position} does not match the login request")
+        if not is_resumed and not self._apply_grants():
+            self._stop_session(StopReason.SESSION_ENDED)
+            return
         self._is_logged_in = True
         self._position = position
         self._resumable_gateway_index = self.gateway_index
         self._login_time = time.monotonic()
         self._heartbeat_deadline = self._login_time + self._config.heartbeat_interval
-        for index, account in enumerate(self.accounts):
+        for account in self.accounts:
             if is_resumed:
                 account.on_session_resume()
             else:
-                account.on_session_start(is_excluded=index in self._moved_indexes)
+                account.on_session_start()
         if not is_resumed:
             self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_MOVES))
+
+    def _apply_grants(self) -> bool:
+        """Return whether the new session has an account that the application uses."""
+        self._session_login_number = self._login_number
+        self.is_takeover_pending = False
+        for index, account in enumerate(self.accounts):
+            account.apply_grant(self._login_grants.get(index))
+            account.on_takeover_end()
+        return not all(account.is_moved for account in self.accounts)
 
     def _on_login_rejected(self, reason: bytes) -> None:
         if reason == soup.NOT_AUTHORIZED:
             self._stop_session(StopReason.NOT_AUTHORIZED)
         elif self._can_resume():
             self._restart_session("the session cannot be resumed")
+        elif reason == soup.SESSION_UNAVAILABLE:  # The gateway has taken the login for a resume.
+            self._stop_session(StopReason.UNSUPPORTED_CLUSTER)
         else:
-            self._select_next_gateway("the gateway does not accept sessions")
+            raise DecodeError(f"Login Rejected has the unknown reason {reason!r}")
+
+    def _on_end_of_session(self) -> None:
+        if self._is_login_disabled:
+            self._stop_session(StopReason.LOGIN_DISABLED)
+        elif not self._restart_superseded_session():
+            self._stop_session(StopReason.SESSION_ENDED)
 
     def _on_report(self, report: Report) -> None:
         if isinstance(report, SystemEvent):
@@ -246,38 +271,36 @@ class Session:
                     account.on_day_start()
             self.events.append(report)
             return
-        if (isinstance(report, Rejected) and report.order_id == 0
-                and report.reason == RejectReason.STALE_EPOCH):
-            self._on_account_moved(report)
-            return
         if report.account_index >= len(self.accounts):
             return  # The login has more accounts than the application uses.
         account = self.accounts[report.account_index]
-        if isinstance(report, Accepted) and account.is_unfenced:
-            self._restart_session("a reinstated account needs a restatement")
-            return
-        if isinstance(report, Rejected) and report.reason == RejectReason.ACCOUNT_NOT_AUTHORIZED:
-            self._stop_session(StopReason.NOT_AUTHORIZED)  # No end marker will follow.
-            return
-        if isinstance(report, Rejected) and report.order_id == 0 and not account.is_ready:
-            self._fail_over("the gateway rejected the query for a restatement")
-            return
-        if isinstance(report, AccountQueryResponse) and report.execution_cursor is not None:
-            self._moved_indexes.discard(report.account_index)  # A gateway to 0.3.0 excludes none.
-        account.on_report(report)
-        if (isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH
-                and report.account_index not in self._moved_indexes):
-            self._reclaim_accounts()
+        if isinstance(report, Rejected):
+            self._on_rejected(account, report)
+        elif (isinstance(report, AccountQueryResponse) and report.execution_cursor is not None
+              and not account.has_grant):
+            self._restart_session("an account was bound after the login, and needs a grant")
+        else:
+            account.on_report(report)
 
-    def _on_account_moved(self, report: Rejected) -> None:
+    def _on_rejected(self, account: Account, report: Rejected) -> None:
+        is_stale = report.reason == RejectReason.STALE_EPOCH
+        if report.reason == RejectReason.ACCOUNT_NOT_AUTHORIZED:
+            self._stop_session(StopReason.NOT_AUTHORIZED)  # No end marker will follow.
+        elif report.order_id == 0 and is_stale:
+            self._on_account_moved(account, report)
+        elif report.order_id == 0 and not account.is_ready:
+            self._fail_over("the gateway rejected the query for a restatement")
+        else:
+            account.on_report(report)
+            if is_stale and not account.is_moved:
+                self._restart_superseded_session()
+
+    def _on_account_moved(self, account: Account, report: Rejected) -> None:
         """No End of Session follows while the login has an account left, even an unused one."""
-        is_used = report.account_index < len(self.accounts)
-        if is_used and report.account_index not in self._moved_indexes and self._reclaim_accounts():
+        if not account.is_moved and self._restart_superseded_session():
             return
-        self._moved_indexes.add(report.account_index)
-        if not is_used:
-            return
-        if self._moved_indexes.issuperset(range(len(self.accounts))):
+        account.is_moved = True
+        if all(account.is_moved for account in self.accounts):
             self._stop_session(StopReason.SESSION_ENDED)
         else:
             self.events.append(report)
@@ -285,7 +308,6 @@ class Session:
     def _on_disconnect(self, cause: str) -> None:
         if self._is_connection_stable():
             # The gateway may be alive, and a resume is cheaper than a move.
-            self._record_abandoned_login()
             self._close_connection(cause)
             self._failure_count = 0
         else:
@@ -300,17 +322,17 @@ class Session:
         return self._is_logged_in and session_age >= self._config.retry_interval
 
     def _open_connection(self) -> None:
-        position = self._position if self._can_resume() else soup.SessionPosition()
+        position = self._position
+        if not self._can_resume():
+            self._login_number += 1
+            position = soup.make_numbered_position(self._run, self._login_number,
+                                                   is_reconnect=not self.is_takeover_pending)
         self._connection = Connection(self._addresses[self.gateway_index])
         self._connection.output += soup.encode_login_request(*self._credentials, position)
-        self._connection.output += soup.encode_packet(soup.DEBUG, soup.REPORT_WAITS)
-        if self._moved_indexes and not self._can_resume():
-            indexes = ",".join(map(str, sorted(self._moved_indexes))).encode()
-            self._connection.output += soup.encode_packet(soup.DEBUG,
-                                                          soup.EXCLUDE_ACCOUNTS + indexes)
         self._connection.flush()
         self._reader = soup.PacketReader()
-        self._login_hold_deadline = 0.0
+        self._login_grants.clear()
+        self._is_login_disabled = False
         self._is_deadline_extended = False
         self._deadline = time.monotonic() + self._config.login_timeout
 
@@ -330,10 +352,6 @@ class Session:
         self.events.append(ConnectionClosed(self.gateway_index, cause))
 
     def _fail_over(self, cause: str) -> None:
-        self._record_abandoned_login()
-        self._select_next_gateway(cause)
-
-    def _select_next_gateway(self, cause: str) -> None:
         if self._is_connection_stable() or self._failure_count == 0:
             self._failure_count = 0
             self._preferred_gateway_index = self.gateway_index
@@ -364,31 +382,18 @@ class Session:
     def _stop_session(self, reason: StopReason) -> None:
         self._close_connection(reason.value)
         self._probe.reset()
-        if reason is StopReason.SESSION_ENDED:
-            for account in self.accounts:
-                account.has_cancel_on_disconnect = False  # The orders have moved.
+        for account in self.accounts:
+            account.on_takeover_end()
         self._stop_reason = reason
         self.events.append(Stopped(reason))
 
-    def _record_abandoned_login(self) -> None:
-        """A paused gateway may process a login late, and take the next session's accounts."""
-        if self._connection is None or not self._connection.has_written:
-            return
-        now = time.monotonic()
-        if (self.are_all_accounts_ready() if self._is_logged_in
-                else self._can_resume() or now < self._login_hold_deadline):
-            return
-        if now >= self._abandoned_login_deadline:
-            self._abandoned_login_count = 0
-        self._abandoned_login_count += 1
-        self._abandoned_login_deadline = now + self._config.abandoned_login_timeout
-        if self._is_logged_in:  # While the sequencer is down, only the old session can cancel.
-            self._resumable_gateway_index = None
+    def _restart_superseded_session(self) -> bool:
+        """Start a new session if this one is older than an abandoned login, and return whether.
 
-    def _reclaim_accounts(self) -> bool:
-        """Start a new session, at most once for each recently abandoned login."""
-        if self._abandoned_login_count == 0 or time.monotonic() >= self._abandoned_login_deadline:
+        A resumed session can lose an account to that login. A newer login then takes back exactly
+        the accounts that no other client has had.
+        """
+        if not self._can_resume() or self._session_login_number == self._login_number:
             return False
-        self._abandoned_login_count -= 1
-        self._restart_session("an abandoned login took the accounts")
+        self._restart_session("an abandoned login may have taken an account")
         return True

@@ -20,9 +20,12 @@ DEBUG = b"+"
 NOT_AUTHORIZED = b"A"
 SESSION_UNAVAILABLE = b"S"
 
-REPORT_MOVES = b"report_moves"  # A debug packet that requests a Rejected for each moved account.
-REPORT_WAITS = b"report_waits"  # A debug packet that requests heartbeats while the login waits.
+# Payloads of DEBUG.
+REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
+REPORT_WAITS = b"report_waits"  # Requests heartbeats while the login waits.
 EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
+GRANT_PREFIX = b"grant="
+LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
 
 
 class Packet(NamedTuple):
@@ -41,6 +44,34 @@ class LoginRequest(NamedTuple):
     username: str
     password: str
     position: SessionPosition
+
+
+class Grant(NamedTuple):
+    """An account that a numbered login has taken. Its debug packet precedes Login Accepted."""
+
+    account_index: int
+    epoch: int
+    prior_epoch: int  # Before the first of this client's consecutive logins.
+
+
+def make_numbered_position(run: int, number: int, is_reconnect: bool) -> SessionPosition:
+    """Request a new session. `run` identifies the client, and `number` rises with each request.
+
+    A reconnect takes no account whose last login had another `run`.
+    """
+    return SessionPosition(f"{'R' if is_reconnect else 'T'}{number:09X}", run)
+
+
+def encode_grant(grant: Grant) -> bytes:
+    return encode_packet(DEBUG, GRANT_PREFIX + b"%d,%d,%d" % grant)
+
+
+def decode_grant(payload: bytes) -> Grant:
+    """`payload` starts with GRANT_PREFIX. Any further fields are ignored."""
+    values = payload.removeprefix(GRANT_PREFIX).split(b",")[:3]
+    if len(values) < 3 or not all(value.isdigit() and len(value) <= 20 for value in values):
+        raise DecodeError(f"grant packet {payload!r} is malformed")
+    return Grant(*map(int, values))
 
 
 def encode_text(name: str, text: str, size: int) -> bytes:
