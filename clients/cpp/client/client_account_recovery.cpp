@@ -229,6 +229,7 @@ void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
       order.cancel_quantity = std::min(order.cancel_quantity, restated_order.cancel_quantity);
       has_dropped_reductions_ |= order.has_pending_side_change() && order.cancel_quantity > 0;
     }
+    order.terms.side = report.side;
     order.modified_side = Side{};
   }
   order.sent_side = report.side;

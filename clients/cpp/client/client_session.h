@@ -208,7 +208,5 @@ class ClientSession {
   std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
   std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
 };
-MonotonicTime login_hold_deadline_{};  // Until then, the gateway is known to hold the login.
-};
 
 }  // namespace kestrel

@@ -329,7 +329,7 @@ class Account:
                 order.cancel_quantity = min(order.cancel_quantity, restated_order.cancel_quantity)
                 self.has_dropped_reductions |= (order.has_pending_side_change()
                                                 and order.cancel_quantity > 0)
-            order.precedes_other_client, order.modified_side = False, ""
+            order.precedes_other_client, order.side, order.modified_side = False, report.side, ""
         order.sent_side, order.unanswered_side_change_count = report.side, 0
         self._send_pending_reduction(report.order_id, order, restated_order)
 

@@ -7,10 +7,18 @@ from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import replace
 
-from kestrel_client import messages, ouch, soup
+from kestrel_client import SessionConfig, Side, messages, ouch, soup
 
 PASSWORD = "secret"
 HEARTBEAT_INTERVAL = 0.02
+ACCOUNT_COUNT = 2
+CONFIG = SessionConfig(silence_timeout=30, login_timeout=30, retry_interval=0)
+
+
+def open_order(client, account_index=0):
+    order_id = client.enter_order("AB", Side.BUY, 100, 5, account_index=account_index)
+    client.wait_for_event(messages.Accepted, order_id=order_id, account_index=account_index)
+    return order_id
 
 
 class MockExchange:
@@ -28,14 +36,43 @@ class MockExchange:
         self.drops_requests = False  # Until the next login.
         self.drops_output = False  # Until the next login.
         self.answers_queries = True
+        self.supports_numbered_logins = True
+        self.login_names = []  # Of every Login Request.
+        self.last_logins = {}  # (run, session name, prior epoch), by account index.
+
+    def add_foreign_login(self, account_indexes=range(ACCOUNT_COUNT)):
+        """Give accounts to another client, with no report to the current session."""
+        with self.lock:
+            self.session_count += 1  # It is also the epoch.
+            self.last_logins.update(dict.fromkeys(account_indexes, (0, "", 0)))
+
+    def grant_accounts(self, session_name, run):
+        """Apply the sequencer's rule, and return the grant packets."""
+        packets = b""
+        for index in range(ACCOUNT_COUNT):
+            last_run, last_name, prior_epoch = self.last_logins.get(index, (run, "", 0))
+            if last_name[1:] > session_name[1:] if last_run == run else session_name[0] == "R":
+                continue
+            prior_epoch = prior_epoch if last_run == run else self.session_count
+            self.last_logins[index] = run, session_name, prior_epoch
+            packets += soup.encode_grant(soup.Grant(index, self.session_count + 1, prior_epoch))
+        return packets
 
     def log_in(self, connection, login):
         session_name, sequence_number = login.position
-        if login.password != PASSWORD or session_name not in ("", str(self.session_count)):
-            reason = soup.SESSION_UNAVAILABLE if session_name else soup.NOT_AUTHORIZED
+        self.login_names.append(session_name)
+        is_numbered = self.supports_numbered_logins and session_name[0] in "TR"
+        if login.password != PASSWORD or not (is_numbered
+                                              or session_name == str(self.session_count)):
+            reason = soup.SESSION_UNAVAILABLE if login.password == PASSWORD else soup.NOT_AUTHORIZED
             connection.sendall(soup.encode_packet(soup.LOGIN_REJECTED, reason))
             return
-        if not session_name:
+        if is_numbered:
+            grant_packets = self.grant_accounts(session_name, run=sequence_number)
+            connection.sendall(grant_packets or soup.encode_packet(soup.END_OF_SESSION))
+            if not grant_packets:
+                return
+            sequence_number = 1
             self.send_packet(soup.encode_packet(soup.END_OF_SESSION))
             self.session_count += 1
             self.fence_execution_count = len(self.executions)
@@ -86,6 +123,9 @@ class MockExchange:
                 self.answer_query(request)
 
     def answer_query(self, query):
+        if self.last_logins[query.account_index][0] == 0:
+            self.send_report(messages.AccountQueryResponse(1, account_index=query.account_index))
+            return
         cursor = Counter()
         client_cursor = query.execution_cursor
         for execution in self.executions[:self.fence_execution_count]:

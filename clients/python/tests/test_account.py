@@ -6,6 +6,7 @@ from kestrel_client import (
 )
 from kestrel_client.account import Account
 from kestrel_client.messages import CancelOrder, EnterOrder, MassCancel, ModifyOrder, ReplaceOrder
+from kestrel_client.soup import Grant
 
 
 @pytest.fixture
@@ -41,7 +42,8 @@ class RecordedAccount:
     def __init__(self):
         self.requests, self.events = [], []
         self.account = Account(0, self.requests.append, self.events.append)
-        self.account.on_session_start()
+        self.epoch = self.prior_epoch = 0
+        self.start_session()
         self.send_marker(1, trading_day=1)
         self.account.submit_request(EnterOrder(1, Side.SELL, 9, "A", 5))
         self.account.on_report(Accepted(1, "S", 9, "A", 5))
@@ -49,8 +51,12 @@ class RecordedAccount:
     def send_marker(self, next_order_id, trading_day):
         self.account.on_report(AccountQueryResponse(next_order_id, {}, trading_day=trading_day))
 
-    def start_session(self):
+    def start_session(self, follows_other_client=False):
+        if follows_other_client:
+            self.prior_epoch = self.epoch = self.epoch + 1
+        self.epoch += 1
         self.account.on_disconnect()
+        self.account.apply_grant(Grant(0, self.epoch, self.prior_epoch))
         self.account.on_session_start()
         self.requests.clear()
         self.events.clear()
@@ -271,13 +277,16 @@ def test_resumes_once_every_entry_that_crossed_the_open_is_answered_or_closed(re
     assert account.is_resumable()
 
 
-def test_excluded_account_resumes_unfenced_without_a_resend_or_a_cancel():
+def test_refused_account_resumes_unfenced_without_a_resend_or_a_cancel():
     recorded = RecordedAccount()
     account = recorded.account
-    account.has_cancel_on_disconnect = True
+    recorded.start_session()
+    account.on_report(Accepted(1, "S", 9, "A", 5, is_restated=True))
+    account.on_report(AccountQueryResponse(2, {}, has_cancel_on_disconnect=True))
     account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
     account.on_disconnect()
-    account.on_session_start(is_excluded=True)
+    account.apply_grant(None)
+    account.on_session_start()
     account.on_report(AccountQueryResponse(1))
     assert account.is_resumable() and not account.has_pending_reductions()
     account.on_disconnect()
@@ -394,37 +403,71 @@ def test_cancel_applies_only_to_a_restated_order_with_the_same_reference(
             if isinstance(event, OrderResolution) and event.order_id == 2] == expected_states
 
 
-@pytest.mark.xfail(reason="sides-4: a Modify that changes nothing has no answer",
-                   raises=AssertionError, strict=True)
-def test_modify_that_changed_nothing_is_not_resent():
+@pytest.mark.parametrize("side, quantity, restated_side, expected_requests, is_dropped", [
+    ("S", 9, "E", [], False),  # It changed nothing, so it had no answer.
+    ("T", 9, "T", [], False), ("T", 9, "S", [], True), ("T", 4, "E", [CancelOrder(1, 4)], True),
+])
+def test_side_change_is_not_resent_after_another_client(side, quantity, restated_side,
+                                                        expected_requests, is_dropped):
     recorded = RecordedAccount()
-    modify_sides(recorded.account, "S")
-    recorded.start_session()
-    recorded.account.on_report(Accepted(1, "E", 9, "A", 5, is_restated=True))
+    recorded.account.reduce_order(ModifyOrder(1, side, quantity))
+    recorded.start_session(follows_other_client=True)
+    recorded.account.on_report(Accepted(1, restated_side, 9, "A", 5, is_restated=True))
     recorded.send_marker(2, trading_day=1)
-    assert recorded.requests == []
+    assert recorded.requests == expected_requests
+    assert recorded.account.has_pending_reductions() == bool(expected_requests)
+    assert recorded.account.has_dropped_reductions == is_dropped
 
 
-@pytest.mark.xfail(reason="sides-6: an unanswered order has no order reference",
-                   raises=AssertionError, strict=True)
-def test_cancel_of_an_unanswered_order_spares_a_later_order_with_its_id_and_terms():
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@pytest.mark.parametrize("price, has_filter, expected_state, is_dropped", [
+    (5, False, ResolvedState.UNKNOWN, True), (5, True, ResolvedState.UNKNOWN, False),
+    (6, False, ResolvedState.NOT_LIVE, False),
+])
+def test_cancel_of_an_unanswered_order_spares_a_later_order_with_its_id_and_terms(
+        is_interrupted, price, has_filter, expected_state, is_dropped):
     recorded = RecordedAccount()
     account = recorded.account
     account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
     account.reduce_order(CancelOrder(2))
-    recorded.start_session()
-    account.on_report(Accepted(2, "S", 100, "A", 5, order_reference=8, is_restated=True))
+    recorded.start_session(follows_other_client=True)
+    if is_interrupted:
+        recorded.start_session()
+    if has_filter:
+        account.cancel_orders(MassCancel())
+    account.on_report(Accepted(2, "S", 100, "A", price, order_reference=8, is_restated=True))
     recorded.send_marker(3, trading_day=3)
-    assert recorded.requests == []
+    assert recorded.requests == ([CancelOrder(2)] if has_filter else [])
+    assert [event.state for event in recorded.events if isinstance(event, OrderResolution)
+            and event.order_id == 2] == [expected_state, ResolvedState.OPEN]
+    assert account.has_dropped_reductions == is_dropped
 
 
-@pytest.mark.xfail(reason="sides-1, references-1: a disconnected client sees no other login",
-                   raises=AssertionError, strict=True)
 def test_mass_cancel_of_a_disconnected_client_spares_a_later_login():
     recorded = RecordedAccount()
     recorded.account.on_disconnect()
     recorded.account.cancel_orders(MassCancel())
-    recorded.start_session()
-    recorded.account.on_report(Accepted(50, "S", 9, "A", 5, is_restated=True))
-    recorded.send_marker(51, trading_day=2)
-    assert recorded.requests == []
+    recorded.start_session(follows_other_client=True)
+    for order_id in (1, 50):
+        recorded.account.on_report(Accepted(order_id, "S", 9, "A", 5, is_restated=True))
+    recorded.send_marker(51, trading_day=1)
+    assert recorded.requests == [CancelOrder(1)]
+    assert not recorded.account.has_dropped_reductions
+
+
+def test_mass_cancel_of_a_takeover_selects_by_the_restated_side():
+    recorded = RecordedAccount()
+    recorded.account.on_disconnect()
+    recorded.account.cancel_orders(MassCancel(side_filter="T"), is_takeover_pending=True)
+    recorded.start_session(follows_other_client=True)
+    recorded.account.on_report(Accepted(1, "T", 9, "A", 5, is_restated=True))
+    assert recorded.requests == [CancelOrder(1)]
+
+
+def test_cancel_on_disconnect_spares_the_orders_that_another_client_inherited():
+    recorded = RecordedAccount()
+    for follows_other_client in (False, True):
+        recorded.start_session(follows_other_client)
+        recorded.account.on_report(Accepted(1, "S", 9, "A", 5, is_restated=True))
+        recorded.account.on_report(AccountQueryResponse(2, {}, has_cancel_on_disconnect=True))
+        assert recorded.requests == []

@@ -10,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from mock_gateway import PASSWORD, MockExchange, MockGateway
+from mock_gateway import CONFIG, PASSWORD, open_order
 
 from kestrel_client import (
     Accepted, AccountQueryResponse, AccountReady, Canceled, Client, ConnectionClosed, Executed,
@@ -18,35 +18,8 @@ from kestrel_client import (
     Stopped, StoppedError, StopReason, SystemEvent, UnknownOrderError, soup,
 )
 from kestrel_client.connection import Connection
-from kestrel_client.probe import GatewayProbe
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
-CONFIG = SessionConfig(silence_timeout=30, login_timeout=30, retry_interval=0)
-
-
-@pytest.fixture
-def exchange():
-    return MockExchange()
-
-
-@pytest.fixture
-def addresses(exchange):
-    with MockGateway(exchange) as first, MockGateway(exchange) as second:
-        first.start_serving()
-        second.start_serving()
-        yield [first.address, second.address]
-
-
-@pytest.fixture
-def client(addresses):
-    with Client(addresses, "USER", PASSWORD, config=CONFIG) as client:
-        client.poll_events()
-        yield client
-
-
-def open_order(client, account_index=0):
-    order_id = client.enter_order("AB", Side.BUY, 100, 5, account_index=account_index)
-    return client.wait_for_event(Accepted, order_id=order_id, account_index=account_index).order_id
 
 
 def test_order_ids_rise_independently_for_each_account(addresses):
@@ -186,39 +159,6 @@ def test_replace_chain_is_resolved_when_original_fills_first(client, exchange):
         client.replace_order(last_id, 50, 5)
 
 
-def test_stops_when_another_login_takes_accounts(client, addresses, exchange):
-    with Client(addresses, "USER", PASSWORD, config=CONFIG):
-        assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED
-        with pytest.raises(StoppedError):
-            client.wait_until_ready()
-        assert exchange.session_count == 2
-
-
-def test_reclaims_accounts_from_its_own_abandoned_login(addresses, exchange):
-    with MockGateway(exchange) as paused_gateway, Client(
-            [paused_gateway.address, addresses[0]], "USER", PASSWORD,
-            config=SessionConfig(silence_timeout=30)) as client:
-        client.poll_events()
-        paused_gateway.start_serving()
-        client.wait_for_event(AccountReady)
-        assert exchange.session_count == 3
-        assert open_order(client) == 1
-
-
-def test_login_that_a_gateway_was_holding_justifies_no_reclaim(addresses, exchange):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        client = Client([f"127.0.0.1:{listener.getsockname()[1]}", addresses[0]], "USER", PASSWORD,
-                        config=CONFIG)
-        client.poll_events(0.01)
-        with listener.accept()[0] as connection:
-            assert connection.recv(4096).endswith(soup.encode_packet(soup.DEBUG, b"report_waits"))
-            connection.sendall(soup.encode_packet(soup.SERVER_HEARTBEAT))
-        client.wait_for_event(AccountReady)
-        with exchange.lock:
-            exchange.send_packet(soup.encode_packet(soup.END_OF_SESSION))
-        client.wait_for_event(Stopped, reason=StopReason.SESSION_ENDED)
-
-
 def test_wrong_password_raises(addresses):
     with pytest.raises(StoppedError, match="username or password"):
         Client(addresses, "USER", "wrong").wait_until_ready()
@@ -271,17 +211,6 @@ def test_wait_whose_condition_holds_still_runs_the_session(client, exchange):
         client.wait_until_ready(30)
 
 
-def test_stops_once_every_account_that_it_uses_has_moved(addresses, exchange):
-    with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
-        with exchange.lock:
-            exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH, account_index=1))
-        client.wait_for_event(Rejected, account_index=1)
-        open_order(client)
-        with exchange.lock:
-            exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH))
-        assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED
-
-
 def test_logout_after_a_stop_reports_a_cancel_without_effect(addresses, exchange):
     client = Client(addresses, "USER", PASSWORD, config=CONFIG)
     client.wait_until_ready()
@@ -293,24 +222,6 @@ def test_logout_after_a_stop_reports_a_cancel_without_effect(addresses, exchange
     client.wait_for_event(Stopped)
     with pytest.raises(StoppedError, match="cancel"):
         client.log_out()
-
-
-@pytest.mark.parametrize("account_count", [1, 2])
-@pytest.mark.parametrize("is_moved", [False, True])
-def test_moved_account_prevents_the_return(addresses, exchange, monkeypatch, account_count,
-                                           is_moved):
-    with socket.socket() as closed_socket:
-        closed_socket.bind(("127.0.0.1", 0))
-        with Client(["{}:{}".format(*closed_socket.getsockname()), addresses[0]], "USER", PASSWORD,
-                    account_count=account_count, config=CONFIG) as client:
-            if is_moved:
-                with exchange.lock:
-                    exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH, account_index=1))
-            open_order(client)
-            monkeypatch.setattr(GatewayProbe, "poll_gateway", lambda probe, address: True)
-            has_left = any(isinstance(event, ConnectionClosed) and event.gateway_index == 1
-                           for event in client.poll_events())
-            assert has_left != is_moved
 
 
 def test_login_that_is_written_at_its_deadline_can_be_answered(addresses, exchange, monkeypatch):
@@ -412,57 +323,3 @@ def test_signal_handler_can_log_out_during_a_wait(client, signal_number, monkeyp
     with monkeypatch.context() as patch:
         patch.setattr(selectors.DefaultSelector, "select", interrupt_select)
         assert client.poll_events(30)[-1] == Stopped(StopReason.LOGGED_OUT)
-
-
-def test_move_discards_the_deferred_mass_cancel_of_a_moved_account(addresses, exchange):
-    with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
-        client.wait_until_ready()
-        with exchange.lock:
-            exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH, account_index=1))
-        client.wait_for_event(Rejected, account_index=1)
-        account = client._session.accounts[1]
-        account.on_disconnect()
-        assert client.cancel_orders(account_index=1) == 0
-        assert account.has_pending_reductions()
-        client.move_to_gateway(0)
-        assert not account.has_pending_reductions()
-
-
-def cancel_during_an_ended_recovery(client, exchange):
-    """Call `cancel_orders` in a recovery that another login ends, and take the account back."""
-    session_count = exchange.session_count
-    with exchange.lock:  # The restatement reaches neither an order nor its end marker.
-        exchange.answers_queries = False
-        exchange.orders, earlier_orders = {}, exchange.orders
-    client.move_to_gateway(0)
-    assert client.cancel_orders() == 0
-    while exchange.session_count == session_count:
-        client.poll_events(0.01)
-    with exchange.lock:
-        exchange.send_packet(soup.encode_packet(soup.END_OF_SESSION))
-        exchange.connection = None
-        exchange.answers_queries = True
-        exchange.orders = {**earlier_orders, (0, 50): Accepted(50, "B", 100, "AB", 5)}
-    client.wait_for_event(Stopped)
-    client.move_to_gateway(0)
-    client.wait_until_ready()
-    client.log_out()
-
-
-def test_mass_cancel_before_end_of_session_selects_only_the_known_orders(client, exchange):
-    open_order(client)
-    cancel_during_an_ended_recovery(client, exchange)
-    assert list(exchange.orders) == [(0, 50)]
-
-
-def test_mass_cancel_of_a_first_login_selects_the_orders_of_an_earlier_run(addresses, exchange):
-    exchange.orders[0, 5] = Accepted(5, "B", 100, "AB", 5)
-    cancel_during_an_ended_recovery(Client(addresses, "USER", PASSWORD, config=CONFIG), exchange)
-    assert (0, 5) not in exchange.orders
-
-
-@pytest.mark.xfail(reason="sides-1: an incomplete takeover cannot tell which orders are later",
-                   raises=AssertionError, strict=True)
-def test_mass_cancel_of_a_first_login_spares_a_later_login(addresses, exchange):
-    cancel_during_an_ended_recovery(Client(addresses, "USER", PASSWORD, config=CONFIG), exchange)
-    assert (0, 50) in exchange.orders

@@ -57,3 +57,14 @@ def test_prices_convert_without_rounding():
     assert format_price(-5) == "-0.0005"
     with pytest.raises(ValueError, match="4 decimal places"):
         parse_price("0.00001")
+
+
+def test_grant_is_decimal_and_may_have_further_fields():
+    assert soup.encode_grant(soup.Grant(255, 11, 10))[3:] == b"grant=255,11,10"
+    assert soup.decode_grant(b"grant=255,11,10,x") == (255, 11, 10)
+
+
+@pytest.mark.parametrize("fields", [b"", b"0,1", b"0,1,", b"0,-1,0", b"0,1," + b"9" * 5000])
+def test_malformed_grant_is_refused(fields):
+    with pytest.raises(DecodeError, match="grant"):
+        soup.decode_grant(b"grant=" + fields)

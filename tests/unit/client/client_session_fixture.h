@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "client/client_session.h"
@@ -70,9 +71,33 @@ class ClientSessionFixture : public testing::Test {
 
   void accept_login() {
     session_.on_poll(now_);
-    ByteBuffer packet;
-    soup::append_login_accepted(packet, {kSessionName, transport_.login.value().sequence_number});
-    session_.on_data(packet, now_);
+    receive_login_answer();
+  }
+
+  /// Grants a new session every account but `refused_indexes_`. Does not poll.
+  void receive_login_answer() {
+    ByteBuffer packets;
+    std::uint64_t sequence_number = transport_.login.value().sequence_number;
+    if (transport_.get_numbered_login()) {
+      sequence_number = 1;
+      ++epoch_;
+      for (const std::uint8_t index : {0, 1}) {
+        if (!refused_indexes_.contains(index)) {
+          soup::append_debug(packets,
+                             soup::encode_grant({index, Epoch{epoch_}, Epoch{prior_epoch_}}));
+        }
+      }
+    }
+    soup::append_login_accepted(packets, {kSessionName, sequence_number});
+    session_.on_data(packets, now_);
+  }
+
+  /// The later grants show that another client has had the accounts.
+  void run_other_client() { prior_epoch_ = ++epoch_; }
+
+  void recreate_session(const ClientSessionConfig& config) {
+    std::destroy_at(&session_);
+    std::construct_at(&session_, config, transport_, recorder_);
   }
 
   void receive_end_marker(const ouch::ExecutionCursor& cursor = {}) {
@@ -132,6 +157,9 @@ class ClientSessionFixture : public testing::Test {
   Events take_events() { return std::exchange(recorder_.events, {}); }
 
   MonotonicTime now_{1h};
+  std::uint64_t epoch_ = 0;
+  std::uint64_t prior_epoch_ = 0;
+  std::set<std::uint8_t> refused_indexes_;
   ScriptedTransport transport_;
   EventRecorder recorder_;
   ClientSession session_{kConfig, transport_, recorder_};

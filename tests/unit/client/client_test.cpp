@@ -29,7 +29,7 @@ void serve_connection(const LoopbackPort& port, ExchangeModel& exchange,
   const FileDescriptor connection{accept(port.descriptor.get(), nullptr, nullptr)};
   const auto on_packet = [&](const soup::Packet& packet) {
     if (packet.type == soup::PacketType::kLoginRequest) {
-      soup::append_login_accepted(exchange.session_packets.emplace_back(), {});
+      exchange.session_packets.push_back(encode_login_answer());
       std::ranges::copy(restatement, std::back_inserter(exchange.session_packets));
     } else if (packet.type == soup::PacketType::kUnsequencedData) {
       EXPECT_TRUE(ouch::decode_request(packet.payload,
@@ -129,8 +129,7 @@ TEST(ClientTest, WritesBetweenTheReadsOfALargeBatch) {
   listener.client = client.get();
   client->poll(0s);
   listener.connection = FileDescriptor{accept(port.descriptor.get(), nullptr, nullptr)};
-  ByteBuffer output;
-  soup::append_login_accepted(output, {});
+  ByteBuffer output = encode_login_answer();
   ouch::append_packet(output,
                       ouch::AccountQueryResponse{.execution_cursor = ouch::ExecutionCursor{}});
   ASSERT_EQ(send(listener.connection.get(), output.data(), output.size(), 0), output.size());

@@ -3,9 +3,18 @@
 #include <map>
 #include <vector>
 
+#include "wire/numbered_login.h"
 #include "wire/ouch.h"
 
 namespace kestrel {
+
+/// Returns the answer to a numbered login that takes account 0, which no other client has had.
+inline ByteBuffer encode_login_answer() {
+  ByteBuffer packets;
+  soup::append_debug(packets, soup::encode_grant({.epoch = Epoch{1}}));
+  soup::append_login_accepted(packets, {*pad_text<soup::SessionName>("S"), 1});
+  return packets;
+}
 
 /// The gateway side of docs/protocol.md for one account on two engines, without I/O. Reports
 /// accumulate in `session_packets`, whether or not a client is connected.

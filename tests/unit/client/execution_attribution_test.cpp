@@ -3,7 +3,8 @@
 namespace kestrel {
 namespace {
 
-/// The first session has day 1 and epoch 1. Its order 1, a buy of 100, is unanswered.
+/// The first session has day 1 and epoch 1. Its order 1, a buy of 100, is unanswered. Another
+/// client has epoch 2.
 class ExecutionAttributionTest : public ClientSessionFixture {
  protected:
   ExecutionAttributionTest() {
@@ -11,6 +12,7 @@ class ExecutionAttributionTest : public ClientSessionFixture {
     receive_report(ouch::SystemEvent{});
     receive_report(end_marker_);
     enter_order();
+    run_other_client();
     end_marker_.account_epoch = Epoch{3};
   }
 
@@ -111,8 +113,19 @@ TEST_F(ExecutionAttributionTest, ExecutionBeforeAnotherLoginIsCertain) {
 }
 
 TEST_F(ExecutionAttributionTest, OpenOrderWithAHigherIdExcludesAReuse) {
-  EXPECT_EQ(resolve_order({{.order_id = enter_order(), .quantity = 100}}),
-            "resolved 1 executed 0/100");
+  const ouch::Accepted report{.order_id = enter_order(), .quantity = 100};
+  receive_report(report);
+  EXPECT_EQ(resolve_order({report}), "resolved 1 executed 0/100");
+}
+
+TEST_F(ExecutionAttributionTest, EpochsWithoutAnotherClientLeaveAnExecutionCertain) {
+  prior_epoch_ = 0;  // Epoch 2 is of a kill, a withdrawal or an abandoned login.
+  EXPECT_EQ(resolve_order(), "resolved 1 executed 0/100");
+}
+
+TEST_F(ExecutionAttributionTest, InterruptedRecoveryDoesNotHideAnotherClient) {
+  start_move(2);
+  EXPECT_EQ(resolve_order(), "resolved 1 unknown 0/0");
 }
 
 TEST_F(ExecutionAttributionTest, BalanceAnswerUpdatesTheEpoch) {

@@ -133,14 +133,16 @@ class RandomScenario {
   }
 
   void accept_login(const soup::LoginRequest& login) {
-    if (login.session_name == soup::kBlankSessionName) {
+    ByteBuffer packet;
+    if (soup::decode_numbered_login(login)) {
       exchange_.start_session();
+      next_packet_index_ = 0;
+      packet = encode_login_answer();
     } else {
       ++resume_count_;
+      next_packet_index_ = login.sequence_number - 1;
+      soup::append_login_accepted(packet, {login.session_name, login.sequence_number});
     }
-    next_packet_index_ = login.sequence_number - 1;
-    ByteBuffer packet;
-    soup::append_login_accepted(packet, {*pad_text<soup::SessionName>("S"), login.sequence_number});
     session_.on_data(packet, now_);
   }
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client_session_fixture.h"
 
 namespace kestrel {
@@ -50,7 +48,7 @@ TEST_F(RecoveryTest, InterruptedRestatementLeavesCursorUnchanged) {
   receive_execution(order_id, 5);
   advance_time(kConfig.retry_interval);
   drop_connection();
-  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+  EXPECT_TRUE(transport_.get_numbered_login());
   EXPECT_EQ(session_.get_execution_cursor(0), (ouch::ExecutionCursor{0, 4}));
   EXPECT_EQ(take_events(), Events{});
 }
@@ -136,7 +134,7 @@ TEST_F(RecoveryTest, UnfencedAccountDropsCancelOfUndeliveredRestatement) {
   EXPECT_EQ(take_events(), Events{"not_fenced"});
 }
 
-TEST_F(RecoveryTest, UnfencedAccountResolvesOrdersOnlyAfterReinstatement) {
+TEST_F(RecoveryTest, UnfencedAccountResolvesOrdersOnlyAfterATakeover) {
   complete_login({0, 4});
   open_order();
   start_move(1);
@@ -144,9 +142,9 @@ TEST_F(RecoveryTest, UnfencedAccountResolvesOrdersOnlyAfterReinstatement) {
   EXPECT_EQ(take_events(), Events{"not_fenced"});
   EXPECT_EQ(session_.get_execution_cursor(0), (ouch::ExecutionCursor{0, 4}));
 
-  const OrderId order_id = open_order();
-  accept_login();
-  restate_order(order_id, 100);
+  run_other_client();
+  start_move(1);
+  restate_order(OrderId{2}, 100);
   receive_end_marker({0, 4});
   EXPECT_EQ(take_events(), (Events{"resolved 1 not_live 0/0", "resolved 2 open 100/0", "ready"}));
 }
@@ -212,40 +210,29 @@ TEST_F(RecoveryTest, OrderOfAnInterruptedRestatementIsResolvedOnlyIfRestatedAgai
 TEST_F(RecoveryTest, CursorInsideOnExecutedFollowsTheGenerations) {
   constexpr std::uint64_t kFirstBase = get_generation_base(1);
   constexpr std::uint64_t kSecondBase = get_generation_base(2);
-  std::vector<std::uint64_t> counts;
-  recorder_.on_recovery_event = [&] { counts.push_back(session_.get_execution_cursor(0)->at(0)); };
-  const auto recover_executions = [&](std::initializer_list<std::uint8_t> generations,
-                                      std::uint64_t marker_count) {
-    start_move(1);
-    for (const std::uint8_t generation : generations) {
-      receive_report(ouch::Executed{
-          .match_number = MatchNumber{get_generation_base(generation) + 9}, .is_restated = true});
-    }
-    receive_end_marker({marker_count});
-    return std::exchange(counts, {});
+  struct TestCase {
+    // Of each match number, and its index among the kept generations.
+    std::vector<std::pair<std::uint8_t, std::uint8_t>> generations;
+    std::vector<std::uint64_t> expected_counts;
   };
-  session_.set_execution_cursor(0, {4});
-  EXPECT_THAT(recover_executions({0, 1, 2, 2}, kSecondBase + 2),
-              testing::ElementsAre(5, kFirstBase + 1, kSecondBase + 1, kSecondBase + 2));
-  // A cursor counts the kept generations, so a match number's generation can be higher.
-  session_.set_execution_cursor(0, {4});
-  EXPECT_THAT(recover_executions({0, 7, 7}, kFirstBase + 2),
-              testing::ElementsAre(5, kFirstBase + 1, kFirstBase + 2));
-}
-
-/// Expected to fail: clients-7 in journal/bugs.
-TEST_F(RecoveryTest, KnownBugCursorInsideOnExecutedFollowsTwoGenerationsAfterASkippedNumber) {
+  const TestCase test_cases[] = {
+      {{{0, 0}, {1, 1}, {2, 2}, {2, 2}}, {5, kFirstBase + 1, kSecondBase + 1, kSecondBase + 2}},
+      {{{0, 0}, {7, 1}, {7, 1}}, {5, kFirstBase + 1, kFirstBase + 2}},
+      {{{5, 1}, {7, 2}}, {kFirstBase + 1, kSecondBase + 1}}};
   std::vector<std::uint64_t> counts;
   recorder_.on_recovery_event = [&] { counts.push_back(session_.get_execution_cursor(0)->at(0)); };
-  session_.set_execution_cursor(0, {4});
-  start_move(1);
-  for (const std::uint8_t generation : {5, 7}) {
-    receive_report(ouch::Executed{.match_number = MatchNumber{get_generation_base(generation) + 9},
-                                  .is_restated = true});
+  for (const auto& [generations, expected_counts] : test_cases) {
+    session_.set_execution_cursor(0, {4});
+    start_move(1);
+    for (const auto& [generation, cursor_generation] : generations) {
+      receive_report(
+          ouch::Executed{.match_number = MatchNumber{get_generation_base(generation) + 9},
+                         .is_restated = true,
+                         .cursor_generation = cursor_generation});
+    }
+    receive_end_marker({expected_counts.back()});
+    EXPECT_EQ(std::exchange(counts, {}), expected_counts);
   }
-  receive_end_marker({get_generation_base(2) + 1});
-  ASSERT_EQ(counts.size(), 2U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts[0], get_generation_base(1) + 1), "Which is: 5");
 }
 
 TEST_F(RecoveryTest, CursorInsideOnExecutedCountsTheExecutionsThatAreNotRetained) {
@@ -417,44 +404,6 @@ TEST_F(RecoveryTest, CancelAppliesOnlyToARestatedOrderWithTheSameReference) {
                     "resolved 4 not_live 0/0", "resolved 4 open 100/0", "ready"}));
 }
 
-/// Another login ends the session while a Mass Cancel waits for a restatement.
-class EndedRecoveryTest : public RecoveryTest {
- protected:
-  /// Returns the requests that follow the restatement of `order_ids` at the next move.
-  Requests cancel_and_take_over(std::initializer_list<OrderId> order_ids) {
-    EXPECT_TRUE(session_.cancel_orders({}));
-    receive_packet(soup::PacketType::kEndOfSession);
-    EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
-    start_move(0);
-    take_requests();
-    for (const OrderId order_id : order_ids) {
-      restate_order(order_id, 100);
-    }
-    return take_requests();
-  }
-};
-
-TEST_F(EndedRecoveryTest, MassCancelSelectsOnlyTheKnownOrders) {
-  complete_login();
-  const OrderId order_id = open_order();
-  start_move(1);
-  EXPECT_EQ(cancel_and_take_over({order_id, OrderId{50}}), Requests{ouch::CancelOrder{order_id}});
-}
-
-TEST_F(EndedRecoveryTest, MassCancelOfAFirstLoginSelectsTheOrdersOfAnEarlierRun) {
-  accept_login();
-  EXPECT_EQ(cancel_and_take_over({OrderId{5}}), Requests{ouch::CancelOrder{OrderId{5}}});
-}
-
-/// Expected to fail: references-2 in journal/bugs.
-TEST_F(RecoveryTest, KnownBugMassCancelDirectlyAfterTheMoveOfAStoppedClientIsAccepted) {
-  complete_login();
-  receive_packet(soup::PacketType::kEndOfSession);
-  ASSERT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
-  session_.move_to_gateway(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(session_.cancel_orders({})), "cancel_orders");
-}
-
 TEST_F(RecoveryTest, OrderIdsLeaveNoGapThatTheGatewayRejects) {
   complete_login();
   constexpr OrderId kFirstDenseId{4'000'000'001};
@@ -485,7 +434,7 @@ TEST_F(RecoveryTest, MassCancelIsNotResentAcrossAPendingSideChange) {
   const ouch::ModifyOrder modify{order_id, Side::kSellShort, 100};
   ASSERT_TRUE(session_.modify_order(modify));
   drop_connection();
-  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+  EXPECT_TRUE(transport_.get_numbered_login());
   accept_login();
   take_requests();
   restate_order(order_id, 100, Side::kSell);
@@ -521,25 +470,6 @@ TEST_F(RecoveryTest, LoginThatNoOtherGatewayAcceptsKeepsTheSessionResumable) {
     advance_time(kConfig.retry_interval);
   }
   EXPECT_EQ(transport_.login->session_name, kSessionName);
-}
-
-TEST_F(RecoveryTest, LoginThatAGatewayWasHoldingJustifiesNoReclaim) {
-  advance_time(0s);
-  advance_time(kConfig.login_timeout - 100ms);
-  receive_packet(soup::PacketType::kServerHeartbeat);
-  advance_time(100ms);
-  complete_login();
-  receive_packet(soup::PacketType::kEndOfSession);
-  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
-}
-
-TEST_F(RecoveryTest, LoginWhoseHeartbeatsStoppedJustifiesAReclaim) {
-  advance_time(0s);
-  receive_packet(soup::PacketType::kServerHeartbeat);
-  advance_time(kConfig.login_timeout);
-  complete_login();
-  receive_packet(soup::PacketType::kEndOfSession);
-  EXPECT_EQ(session_.get_stop_reason(), std::nullopt);
 }
 
 TEST_F(RecoveryTest, CancelOfALostReplaceAppliesToTheOriginalOrder) {

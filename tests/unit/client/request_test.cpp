@@ -82,7 +82,7 @@ TEST_F(RequestTest, UnansweredBalanceQueryIsRepeatedInANewSession) {
   ASSERT_TRUE(session_.query_balance());
   const Requests expected_requests = take_requests();
   drop_connection();
-  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+  EXPECT_TRUE(transport_.get_numbered_login());
 
   accept_login();
   take_requests();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client_transport.h"
+#include "wire/numbered_login.h"
 #include "wire/ouch.h"
 
 namespace kestrel {
@@ -43,6 +44,11 @@ struct ScriptedTransport : ClientTransport {
   void close() override {
     gateway_index.reset();
     login.reset();
+  }
+
+  /// Returns std::nullopt if the current connection's login is a resume.
+  [[nodiscard]] std::optional<soup::NumberedLogin> get_numbered_login() const {
+    return soup::decode_numbered_login(login.value());
   }
 
   std::size_t max_write_size = SIZE_MAX;

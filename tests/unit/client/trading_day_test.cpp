@@ -33,7 +33,7 @@ TEST_F(ClientTradingDayTest, RequestThatPrecedesTheOpenIsNotResent) {
   receive_report(ouch::SystemEvent{});
   EXPECT_EQ(session_.enter_order({OrderId{1}}).error(), SubmitError::kInvalidOrderId);
   drop_connection();
-  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+  EXPECT_TRUE(transport_.get_numbered_login());
 }
 
 TEST_F(ClientTradingDayTest, ReusedIdGetsNeitherTheCancelNorTheOutcomeOfTheOldOrder) {
