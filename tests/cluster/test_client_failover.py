@@ -8,7 +8,7 @@ import pytest
 
 from kestrel_client import (Accepted, AccountReady, Canceled, Client, OrderResolution,
                             RecoveryOutcome, Rejected, ResolvedState, SessionConfig, Side,
-                            parse_price)
+                            Stopped, parse_price)
 from support.cluster import BUILD_DIRECTORY
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, SYMBOLS, get_credentials, open_session
@@ -85,6 +85,8 @@ def test_lost_order_does_not_get_another_clients_execution(start_exchange, side,
         cluster.gateways[0].kill()
         assert open_session(cluster, 1, 1).execute_order(10).order_id == order_id
         cluster.start_nodes()
+        client.wait_for_event(Stopped, TIMEOUT_SECONDS)
+        client.move_to_gateway(0)
         resolution = client.wait_for_event(OrderResolution, TIMEOUT_SECONDS)
         assert (resolution.state, resolution.executed_quantity) == (expected_state, 0)
 
@@ -151,13 +153,10 @@ def test_rejected_mass_cancel_cancels_no_order_after_a_move(start_exchange):
             assert client.wait_for_event(Canceled, TIMEOUT_SECONDS, order_id=order_id).quantity == 1
 
 
-@pytest.mark.xfail(reason="initiators-4: a login excludes only the reported moves",
-                   raises=pytest.fail.Exception, strict=True)
 def test_failover_before_the_report_leaves_a_moved_account_with_its_new_login(start_exchange):
     cluster = start_exchange()
     # The gateway reports a move only after a heartbeat or a cancel.
     with open_two_account_client(cluster, heartbeat_interval=3600) as client:
         open_session(cluster, 2, 1 - client.gateway_index).enter_order(1)
         cluster.gateways[client.gateway_index].kill()
-        if wait_for_second_account(client) is not RecoveryOutcome.NOT_FENCED:
-            pytest.fail("the failover took account 2 back")
+        assert wait_for_second_account(client) is RecoveryOutcome.NOT_FENCED

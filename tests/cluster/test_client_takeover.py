@@ -1,0 +1,199 @@
+"""Tests what both client libraries do when another client has had their account."""
+
+import pytest
+
+from kestrel_client import Executed, Modified, StopReason
+from kestrel_client.messages import ModifyOrder
+from support.risk_desk import RiskDesk
+from support.scripted_client import CppClient, PythonClient
+from support.session import get_credentials, open_session, send_login
+from support.waiting import wait_until
+
+READY = "ready 0 complete"
+SESSION_ENDED = f"stopped {StopReason.SESSION_ENDED.value}"
+FOREIGN_ORDER_ID = 50
+
+
+@pytest.fixture
+def cluster(start_exchange):
+    return start_exchange()
+
+
+@pytest.fixture(params=[CppClient, PythonClient], ids=["cpp", "python"])
+def create_client(request, cluster):
+    clients = []
+
+    def create(credentials=get_credentials(cluster, 1), account_count=1):
+        clients.append(request.param(cluster.gateway_addresses, *credentials, account_count))
+        return clients[-1]
+
+    yield create
+    for client in clients:
+        client.close()
+
+
+@pytest.fixture
+def client(create_client):
+    """A client of account 1 at gateway 0, whose order 1 is open."""
+    client = create_client()
+    client.expect_events("system_event", READY)
+    client.run_command("enter_order")
+    client.expect_events("accepted 1")
+    return client
+
+
+def enter_foreign_order(cluster):
+    session = open_session(cluster, 1, 1)
+    session.next_order_id = FOREIGN_ORDER_ID
+    session.enter_order(10, side="S")
+
+
+def cancel_orders_in_an_interrupted_recovery(cluster, client):
+    """Call `cancel_orders` after the client's next Login Accepted, before any restated order.
+
+    Another login then takes the account and enters an order.
+    """
+    engines = cluster.get_nodes("engine")
+    for engine in engines:
+        engine.pause()
+    client.expect_events("system_event")
+    client.run_command("cancel_orders")
+    send_login(cluster, 1, 1).expect_login()
+    client.expect_events(SESSION_ENDED)
+    for engine in engines:
+        engine.resume()
+    enter_foreign_order(cluster)
+
+
+def fetch_open_order_ids(cluster):
+    return sorted(open_session(cluster, 1, 1).restated_orders)
+
+
+def test_failover_before_the_report_leaves_a_moved_account_with_its_new_login(cluster,
+                                                                              create_client):
+    password = RiskDesk(cluster).apply_action("login create firm 1 2")["password"]
+    client = create_client(("firm", password), account_count=2)
+    client.expect_events("system_event")
+    assert {client.run_command("next_event") for _ in range(2)} == {READY, "ready 1 complete"}
+    other_session = open_session(cluster, 2, 1)
+    cluster.gateways[0].kill()  # It reports a move only after a heartbeat or a cancel.
+    client.expect_events("system_event")
+    assert {client.run_command("next_event") for _ in range(2)} == {READY, "ready 1 not_fenced"}
+    other_session.enter_order(1)
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1], ids=["other-gateway", "same-gateway"])
+def test_disconnected_client_stops_after_another_login(cluster, client, gateway_index):
+    cluster.gateways[0].kill()
+    if gateway_index == 0:
+        cluster.start_nodes()
+    other_session = open_session(cluster, 1, gateway_index)
+    client.expect_events(SESSION_ENDED)
+    other_session.enter_order(1, side="S")
+
+
+def test_mass_cancel_of_a_failover_spares_a_later_login(cluster, client):
+    cluster.gateways[0].kill()
+    cancel_orders_in_an_interrupted_recovery(cluster, client)
+    client.run_command("move_to_gateway", 1)
+    assert client.run_command("log_out") == "true"
+    assert fetch_open_order_ids(cluster) == [FOREIGN_ORDER_ID]
+
+
+def test_mass_cancel_of_a_first_login_spares_a_later_login(cluster, create_client):
+    client = create_client()
+    cancel_orders_in_an_interrupted_recovery(cluster, client)
+    client.run_command("move_to_gateway", 0)
+    assert client.run_command("log_out") == "false"
+    assert fetch_open_order_ids(cluster) == [FOREIGN_ORDER_ID]
+
+
+def test_mass_cancel_directly_after_the_move_of_a_stopped_client_cancels_every_order(cluster,
+                                                                                     client):
+    enter_foreign_order(cluster)
+    client.expect_events(SESSION_ENDED)
+    client.run_command("move_to_gateway", 0)
+    client.run_command("cancel_orders")
+    assert client.run_command("log_out") == "true"
+    assert fetch_open_order_ids(cluster) == []
+
+
+def test_modify_that_changed_nothing_does_not_undo_a_later_one(cluster, client):
+    client.run_command("modify_order", 1, "S")
+    other_session = open_session(cluster, 1, 1)
+    other_session.send_requests(ModifyOrder(1, "E", 10))
+    other_session.expect_report(Modified, side="E")
+    client.expect_events(SESSION_ENDED)
+    client.run_command("move_to_gateway", 0)
+    client.expect_events("system_event", "resolved 1 open", READY)
+    client.run_command("enter_order")  # It follows any Modify at the engine.
+    client.expect_events("accepted 2")
+    session = send_login(cluster)
+    session.expect_login()
+    sides = {report.order_id: report.side for report in (session.receive_report() for _ in "12")}
+    assert sides == {1: "E", 2: "S"}
+
+
+@pytest.mark.parametrize("has_other_client", [False, True])
+def test_cancel_of_an_unanswered_order_applies_only_without_another_client(cluster, client,
+                                                                           has_other_client):
+    gateway = cluster.gateways[0]
+    if has_other_client:
+        gateway.pause()
+    client.run_command("enter_order")
+    if not has_other_client:
+        desk = RiskDesk(cluster)
+        wait_until(lambda: desk.fetch_gateway_view(1)["open_order_count"] == 2)
+    gateway.kill()
+    client.run_command("cancel_order", 2)
+    if has_other_client:
+        assert open_session(cluster, 1, 1).enter_order(10, side="S") == 2
+    client.run_command("move_to_gateway", 1)
+    assert client.run_command("log_out") == ("false" if has_other_client else "true")
+    assert fetch_open_order_ids(cluster) == ([1, 2] if has_other_client else [1])
+
+
+def test_disabled_login_is_not_reported_as_a_takeover(cluster, client):
+    RiskDesk(cluster).apply_action("login update U00001 --enabled false")
+    client.expect_events(f"stopped {StopReason.LOGIN_DISABLED.value}")
+
+
+def test_kill_and_reinstatement_are_not_another_client(cluster, client):
+    desk = RiskDesk(cluster)
+    desk.apply_action("account kill 1")
+    cluster.gateways[0].kill()
+    while (event := client.run_command("next_event")) != READY:
+        assert not event.startswith("stopped")
+    desk.apply_action("account reinstate 1")
+    cluster.start_nodes()
+    cluster.gateways[1].kill()
+    client.expect_events("system_event", READY)
+    client.run_command("enter_order")
+    client.expect_events("accepted 2")
+
+
+def test_client_gets_each_execution_of_two_generations_after_a_skipped_number(cluster, client,
+                                                                              create_client):
+    assert client.run_command("log_out") == "true"
+    desk = RiskDesk(cluster)
+    for generation in (5, 7):
+        cluster.run_command("down")
+        cluster.run_command("new-generation", "--accept-data-loss", f"--generation={generation}")
+        cluster.start_nodes()
+        session = open_session(cluster)
+        session.enter_order(10, side="S")
+        for _ in range(2):
+            open_session(cluster, 2).execute_order(1)
+            session.expect_report(Executed)
+        wait_until(lambda: len(desk.export_trades("--account-id=1")) == generation - 3)
+
+    # The counts number only the kept generations. C++ has a cursor after each execution.
+    expected_counts = [(index << 48) + count for index in (1, 2) for count in (1, 2)]
+    for seen_count, cursor_count in enumerate([0, *expected_counts]):
+        client = create_client()
+        client.run_command("set_execution_count", cursor_count)
+        client.expect_events("system_event", *["executed 1"] * (4 - seen_count),
+                             "resolved 1 open", READY)
+        if isinstance(client, CppClient):
+            counts = client.run_command("get_execution_counts").split()
+            assert list(map(int, counts)) == expected_counts[seen_count:]
