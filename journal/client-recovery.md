@@ -19,7 +19,8 @@ These were settled by reasoning and tests; the alternatives were not built.
 
 The first rule for End of Session was to stop always. That strands a client whose own abandoned
 login is processed late by a paused gateway. Reconnecting always would let two clients of one account
-displace each other forever. Each abandoned login therefore permits one new session, for 30 s.
+displace each other forever. Each abandoned login therefore permitted one new session, for 30 s, until
+[numbered logins](library-logins.md) replaced that rule.
 
 `tests/unit/client/random_failure_test.cpp` checks exactly-once delivery over 200 seeds.
 

@@ -11,11 +11,11 @@ account back, even on a later day, it canceled the orders that the other login h
 Cause: Both libraries store the filter of a Mass Cancel until a fenced recovery, and apply it to every restated order.
 The fix of [initiators-4](initiators-4.md) lets an account stay without a fence for any time.
 
-Fix: A Mass Cancel that is sent after the report of the move selects no order, and `move_to_gateway` discards the other
+Fix: A Mass Cancel that is sent after the report of the move selects no order, and the takeover discards the other
 filters of such an account. Until then both count as pending, so that `log_out` reports the failure
 ([logout-after-move](logout-after-move.md)).
 
-Test: `ExcludedAccountTest.MoveAppliesOnlyLaterMassCancelsToUnknownOrders`,
+Test: `RefusedAccountTest.MoveAppliesOnlyLaterMassCancelsToUnknownOrders`,
 `RejectedMassCancelIsPendingUntilTheMoveAndCancelsNothing` and `test_rejected_mass_cancel_cancels_no_order_after_a_move`;
 without the fix each cancels an order.
 

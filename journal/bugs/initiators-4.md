@@ -1,7 +1,6 @@
 # initiators-4: the automatic return and a failover took back an account that another login had
 
-Status: partly fixed. Until the client has the report of the move, in the second after it or while it is disconnected,
-its new session is the later login and takes the account.
+Status: fixed.
 
 Found by: a model tester.
 
@@ -10,17 +9,13 @@ first client returned to it with a new session, and the second client stopped. A
 
 Cause: Neither library's condition for the return considered moved accounts, and every login took all of its accounts.
 
-Fix: After the report of a move, the client does not return, and each new session names the moved accounts in the debug
-packet `+exclude_accounts`. The gateway opens those as moved, without a request to the sequencer. That includes the
-login's accounts beyond `account_count`. Only `move_to_gateway` takes them back.
+Fix: A failover and the return send a [reconnect login](../library-logins.md), which the sequencer refuses for each account
+whose last login was another client's. A first fix named the accounts whose move had been reported, in `+exclude_accounts`.
+That missed the second before the report, and a client that was disconnected.
 
-The remainder needs a login that is conditional for each account, which was not attempted. `IFEPOCH` covers only a login's
-first account, and the client cannot tell another login's epoch from that of its own unanswered one.
+Test: `test_failover_before_the_report_leaves_a_moved_account_with_its_new_login`, `test_disconnected_client_stops_after_another_login`,
+`LoginTest.TakesOverOnlyAtTheStartAndOnRequestUntilALoginIsAccepted` and `RefusedAccountTest`; with a takeover in place of
+the reconnect, each fails.
 
-Test: `FailoverTest.MovedAccountPreventsTheReturnUntilTheNextSession` and `test_moved_account_prevents_the_return` check
-the return. `test_failover_leaves_a_moved_account_with_its_new_login`, `LoginOrderTest.ExcludedAccountKeepsItsOwner`,
-`FailoverTest.OnlyARequestedMoveTakesUnusedMovedAccountsBack` and `ExcludedAccountTest` fail without the exclusion.
-`test_failover_before_the_report_leaves_a_moved_account_with_its_new_login` shows the remainder, as an expected failure.
-
-Cost: One optional packet in the client protocol, which earlier gateways ignore. Until `move_to_gateway`, such a client
-stays away from its first gateway, and gets neither resolutions nor missed executions for the moved account.
+Cost: Until `move_to_gateway`, such a client stays away from its first gateway, and gets neither resolutions nor missed
+executions for the moved account. That holds even if the other client has logged out.

@@ -16,8 +16,9 @@ count it. If the close is lost, the sequencer refuses that login after the clien
 attempt sent heartbeats to every waiting login. The released libraries skip them, but a plain client may take the first
 packet for the answer to its login.
 
-Test: `LoginTest.WaitingLoginGetsHeartbeatsOnlyOnRequest`, `RecoveryTest.LoginThatAGatewayWasHoldingJustifiesNoReclaim`
-and `test_login_that_a_gateway_was_holding_justifies_no_reclaim`; without the fix there is no heartbeat, and the client
-logs in again.
+[Numbered logins](../library-logins.md) have since replaced the count, so the libraries no longer send that packet.
+
+Test: `LoginTest.EndOfSessionStopsANewestSessionDespiteAbandonedLogins` of the C++ client, and
+`test_abandoned_login_does_not_end_a_later_session`.
 
 Cost: One more extension of the protocol, and 15 bytes for each login.

@@ -1,6 +1,6 @@
 # references-2: a stopped C++ client refuses `cancel_orders` directly after `move_to_gateway`
 
-Status: open. 0.3.0 has it too; the Python library does not.
+Status: fixed.
 
 Found by: a model tester.
 
@@ -9,9 +9,10 @@ Symptom: After End of Session, `move_to_gateway(); cancel_orders(); log_out();` 
 
 Cause: The stop ends at the next poll. Until then `check_submit` refuses requests, and `log_out` discards the move.
 
-Fix: None was tried. Both would have to ignore the stop while a move is requested, which also changes when `log_out` takes
-an account from another login. One poll after `move_to_gateway` avoids the bug.
+Fix: `move_to_gateway` ends the stop at once. The end of the old session, between that call and the next poll, causes no
+new stop.
 
-Test: `RecoveryTest.KnownBugMassCancelDirectlyAfterTheMoveOfAStoppedClientIsAccepted`.
+Test: `OtherClientTest.MassCancelDirectlyAfterTheMoveOfAStoppedClientApplies`, `LoginTest.EndOfAnEarlierSessionDoesNotEndARequestedTakeover`
+and `test_mass_cancel_directly_after_the_move_of_a_stopped_client_cancels_every_order`.
 
-Cost: None.
+Cost: None known.

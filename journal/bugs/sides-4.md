@@ -1,6 +1,6 @@
 # sides-4: a confirmed Modify was sent again, and undid another login's Modify
 
-Status: partly fixed. A Modify that changes nothing gets no answer, so it is unconfirmed until the next restatement, and can be resent then.
+Status: fixed.
 
 Found by: a model tester.
 
@@ -8,10 +8,11 @@ Symptom: A client modified an order to `T`, and another login later to `E`. Afte
 
 Cause: Both libraries kept the requested side for the order's lifetime, and sent it for each restated side that differed.
 
-Fix: They clear it when a Modified or a complete restatement leaves no side change pending.
+Fix: They clear it when a Modified or a complete restatement leaves no side change pending. A Modify that changes nothing has
+no answer, so they also drop every side change when a grant shows another client.
 
-Test: `SideChangeTest.AnsweredModifyIsNotResent`, `ModifyThatARestatementConfirmedIsNotResent` and
-`test_confirmed_modify_is_not_resent`; without the fix each resends it.
-`test_modify_that_changed_nothing_is_not_resent` shows the remainder, as an expected failure.
+Test: `SideChangeTest.AnsweredModifyIsNotResent`, `OtherClientTest.ModifyThatChangedNothingIsNotResent`,
+`test_side_change_is_not_resent_after_another_client` and `test_modify_that_changed_nothing_does_not_undo_a_later_one`;
+without the fix each resends it.
 
-Cost: None known.
+Cost: `log_out` fails if a dropped side change had not taken effect.

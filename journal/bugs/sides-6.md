@@ -1,7 +1,6 @@
 # sides-6: an expired order's cancel was applied to a later order with the same id and terms
 
-Status: partly fixed. An unanswered order has no reference, so only its id and terms identify it. The FIX adapter
-stores none ([references-3](references-3.md)).
+Status: fixed.
 
 Found by: a model tester.
 
@@ -10,10 +9,11 @@ client's expired order. At `move_to_gateway` the client canceled or reduced it, 
 
 Cause: Both libraries identified a restated order by those fields alone.
 
-Fix: They also compare the order reference of the Accepted or Replaced. An engine never reuses one, and every release restates it.
+Fix: They also compare the order reference of the Accepted or Replaced, which an engine never reuses. An unanswered order has
+none, so once a grant shows another client, it matches no restated order. It is Unknown if one has its id and terms.
 
-Test: `RecoveryTest.CancelAppliesOnlyToARestatedOrderWithTheSameReference` and
-`test_cancel_applies_only_to_a_restated_order_with_the_same_reference`; without the fix the other order is canceled.
-`test_cancel_of_an_unanswered_order_spares_a_later_order_with_its_id_and_terms` shows the remainder, as an expected failure.
+Test: `RecoveryTest.CancelAppliesOnlyToARestatedOrderWithTheSameReference`, `UnansweredOrderTest`,
+`test_cancel_of_an_unanswered_order_spares_a_later_order_with_its_id_and_terms` and
+`test_cancel_of_an_unanswered_order_applies_only_without_another_client`; without the fix the other order is canceled.
 
-Cost: 8 bytes for each open order in a client.
+Cost: 8 bytes for each open order in a client. If the restated order was the client's own, it stays open, and `log_out` fails.
