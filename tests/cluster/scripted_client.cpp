@@ -48,7 +48,32 @@ Value read_argument() {
   return value;
 }
 
-/// Reads the arguments of `command`, and returns its answer. A refused request throws.
+/// Reads the arguments of `command`, and returns whether the client has accepted it.
+bool submit_command(const std::string& command, Client& client) {
+  if (command == "set_execution_count") {
+    client.set_execution_cursor(0, {read_argument<std::uint64_t>()});
+    return true;
+  }
+  if (command == "move_to_gateway") {
+    return client.move_to_gateway(read_argument<std::size_t>()).has_value();
+  }
+  if (command == "enter_order") {
+    const Symbol symbol = pad_text<Symbol>("SYM000").value();
+    const ouch::EnterOrder order{
+        .side = Side::kSell, .quantity = 10, .symbol = symbol, .price = 1'000'000};
+    return client.enter_order(order).has_value();
+  }
+  if (command == "cancel_order") {
+    return client.cancel_order({OrderId{read_argument<std::uint32_t>()}}).has_value();
+  }
+  if (command == "modify_order") {
+    const OrderId order_id{read_argument<std::uint32_t>()};
+    return client.modify_order({order_id, Side{read_argument<char>()}, 10}).has_value();
+  }
+  return command == "cancel_orders" && client.cancel_orders({}).has_value();
+}
+
+/// Returns the answer to `command`.
 std::string run_command(const std::string& command, Client& client, EventQueue& queue) {
   if (command == "next_event") {
     const Result<> result = client.wait_until([&] { return !queue.events.empty(); }, kTimeout);
@@ -65,23 +90,8 @@ std::string run_command(const std::string& command, Client& client, EventQueue& 
   if (command == "get_execution_counts") {
     return fmt::format("{}", fmt::join(queue.execution_counts, " "));
   }
-  if (command == "set_execution_count") {
-    client.set_execution_cursor(0, {read_argument<std::uint64_t>()});
-  } else if (command == "move_to_gateway") {
-    client.move_to_gateway(read_argument<std::size_t>()).value();
-  } else if (command == "enter_order") {
-    const Symbol symbol = pad_text<Symbol>("SYM000").value();
-    client.enter_order({.side = Side::kSell, .quantity = 10, .symbol = symbol, .price = 1'000'000})
-        .value();
-  } else if (command == "cancel_order") {
-    client.cancel_order({OrderId{read_argument<std::uint32_t>()}}).value();
-  } else if (command == "modify_order") {
-    client.modify_order({OrderId{read_argument<std::uint32_t>()}, Side{read_argument<char>()}, 10})
-        .value();
-  } else {
-    KESTREL_ASSERT(command == "cancel_orders", "command {} is unknown", command);
-    client.cancel_orders({}).value();
-  }
+  const bool is_accepted = submit_command(command, client);
+  KESTREL_ASSERT(is_accepted, "command {} is unknown or was refused", command);
   client.flush();
   return "ok";
 }

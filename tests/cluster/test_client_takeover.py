@@ -59,7 +59,7 @@ def cancel_orders_in_an_interrupted_recovery(cluster, client):
     client.expect_events("system_event")
     client.run_command("cancel_orders")
     send_login(cluster, 1, 1).expect_login()
-    client.expect_events(SESSION_ENDED)
+    client.expect_events("ready 0 not_fenced", SESSION_ENDED)
     for engine in engines:
         engine.resume()
     enter_foreign_order(cluster)
@@ -187,8 +187,8 @@ def test_client_gets_each_execution_of_two_generations_after_a_skipped_number(cl
             session.expect_report(Executed)
         wait_until(lambda: len(desk.export_trades("--account-id=1")) == generation - 3)
 
-    # The counts number only the kept generations. C++ has a cursor after each execution.
-    expected_counts = [(index << 48) + count for index in (1, 2) for count in (1, 2)]
+    # Only C++ has a cursor after each execution.
+    expected_counts = [(generation << 48) + count for generation in (5, 7) for count in (1, 2)]
     for seen_count, cursor_count in enumerate([0, *expected_counts]):
         client = create_client()
         client.run_command("set_execution_count", cursor_count)
