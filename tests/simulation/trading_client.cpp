@@ -9,12 +9,14 @@ namespace {
 constexpr Duration kIdlePollInterval = 5ms;
 constexpr Duration kMaxLoginDelay = 200ms;
 
-ClientSessionConfig draw_session_config(Environment& environment, const Login& login) {
+ClientSessionConfig draw_session_config(Environment& environment, std::uint32_t client_id,
+                                        const Login& login) {
   return {.username = login.credential.username,
           .password = kPassword,
           .account_count = login.account_ids.size(),
           .gateway_count = environment.scenario.gateway_count,
-          .login_timeout = environment.random.draw_value({100ms, 1000ms})};
+          .login_timeout = environment.random.draw_value({100ms, 1000ms}),
+          .run = client_id + 1};
 }
 
 }  // namespace
@@ -27,7 +29,7 @@ TradingClient::TradingClient(GroundTruth& truth, std::span<TcpListener> gateways
       client_id_{client_id},
       has_cancel_on_disconnect_{login.credential.cancel_on_disconnect},
       tap_{history, client_id, login.account_ids},
-      session_{draw_session_config(environment_, login), *this, *this, &tap_},
+      session_{draw_session_config(environment_, client_id, login), *this, *this, &tap_},
       poller_{environment_, kIdlePollInterval, [this] { run_step(); }} {
   for (const AccountId account_id : login.account_ids) {
     session_.set_execution_cursor(views_.size(), {});
