@@ -244,16 +244,14 @@ bool ClientSession::apply_grants() {
 }
 
 void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {
-  const auto reason = soup::decode_login_rejected(payload);
-  if (reason == soup::LoginRejectReason::kNotAuthorized) {
+  if (soup::decode_login_rejected(payload) == soup::LoginRejectReason::kNotAuthorized) {
     stop_session(ClientStopReason::kNotAuthorized, "the username or password was rejected");
   } else if (can_resume_session()) {
     restart_session("the session cannot be resumed", now);
-  } else if (reason == soup::LoginRejectReason::kSessionUnavailable) {
-    // The gateway has taken the login for a resume.
+  } else if (failure_count_ + 1 < config_.gateway_count) {
+    fail_over("the gateway does not support numbered logins", now);
+  } else {  // A gateway up to 0.3.1 takes the login for a resume, and no other one has answered.
     stop_session(ClientStopReason::kUnsupportedCluster, "the gateway is older than 0.4.0");
-  } else {
-    on_protocol_error("Login Rejected has an unknown reason", now);
   }
 }
 

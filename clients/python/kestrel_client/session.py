@@ -252,10 +252,10 @@ class Session:
             self._stop_session(StopReason.NOT_AUTHORIZED)
         elif self._can_resume():
             self._restart_session("the session cannot be resumed")
-        elif reason == soup.SESSION_UNAVAILABLE:  # The gateway has taken the login for a resume.
+        elif self._failure_count + 1 < len(self._addresses):
+            self._fail_over("the gateway does not support numbered logins")
+        else:  # A gateway up to 0.3.1 takes the login for a resume, and no other one has answered.
             self._stop_session(StopReason.UNSUPPORTED_CLUSTER)
-        else:
-            raise DecodeError(f"Login Rejected has the unknown reason {reason!r}")
 
     def _on_end_of_session(self) -> None:
         if self._is_login_disabled:

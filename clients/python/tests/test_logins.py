@@ -144,7 +144,8 @@ def test_disabled_login_is_not_reported_as_a_takeover(client, exchange):
 def test_gateway_without_numbered_logins_raises(addresses, exchange):
     exchange.supports_numbered_logins = False
     with pytest.raises(StoppedError, match="upgrade the cluster"):
-        Client(addresses, "USER", PASSWORD).wait_until_ready()
+        Client(addresses, "USER", PASSWORD, config=CONFIG).wait_until_ready()
+    assert len(exchange.login_names) == len(addresses)
 
 
 def interrupt_recovery_with_mass_cancel(client, exchange):

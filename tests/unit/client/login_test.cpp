@@ -143,8 +143,11 @@ TEST_F(LoginTest, DisabledLoginIsNotReportedAsATakeover) {
   EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
 }
 
-TEST_F(LoginTest, StopsAtAGatewayWithoutNumberedLogins) {
+TEST_F(LoginTest, StopsIfNoGatewayThatAnswersSupportsNumberedLogins) {
   advance_time(0s);
+  receive_packet(kLoginRejected, "S");
+  drop_connection();
+  EXPECT_EQ(transport_.gateway_index, 2);
   receive_packet(kLoginRejected, "S");
   EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kUnsupportedCluster);
 }
