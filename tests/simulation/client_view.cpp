@@ -83,10 +83,33 @@ void ClientView::on_request_closed(OrderId order_id) {
   }
 }
 
-void ClientView::on_order_resolved(const OrderResolution& resolution) {
+void ClientView::on_recovered(Epoch epoch) {
+  check_unidentified_order(std::nullopt);
+  recovered_epoch_ = epoch;
+}
+
+void ClientView::check_unidentified_order(std::optional<OrderId> open_order_id) {
+  if (const auto order_id = std::exchange(unidentified_order_id_, std::nullopt)) {
+    checks_.require(order_id == open_order_id, Check::kDurableAck,
+                    "order {} of account {} is open, but was resolved only as unknown", *order_id,
+                    account_id_);
+  }
+}
+
+void ClientView::on_order_resolved(const OrderResolution& resolution, Epoch prior_epoch) {
   const ouch::EnterOrder& terms = resolution.order;
+  check_unidentified_order(resolution.state == ResolvedState::kOpen ? std::optional{terms.order_id}
+                                                                    : std::nullopt);
   const TrueOrder* const true_order = account_.find_order(terms.order_id, terms.client_order_id);
   const Quantity true_quantity = true_order != nullptr ? true_order->open_quantity : 0;
+  // After another client, an unanswered order cannot be identified with its own restatement.
+  if (resolution.state == ResolvedState::kUnknown && resolution.was_unanswered &&
+      prior_epoch > recovered_epoch_ && true_quantity > 0) {
+    ++truth_.environment.coverage["sim_unidentified_open_orders"];
+    unidentified_order_id_ = terms.order_id;
+    orders_.erase(terms.order_id);
+    return;
+  }
   const Quantity max_quantity = true_order != nullptr ? true_order->accepted_quantity : 0;
   checks_.require(
       true_quantity <= resolution.open_quantity && resolution.open_quantity <= max_quantity,

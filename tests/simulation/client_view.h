@@ -40,7 +40,10 @@ class ClientView {
   void on_executed(const ouch::Executed& report);
   /// The request was rejected, or it was a mass cancel.
   void on_request_closed(OrderId order_id);
-  void on_order_resolved(const OrderResolution& resolution);
+  /// `prior_epoch` is that of the session's grant.
+  void on_order_resolved(const OrderResolution& resolution, Epoch prior_epoch);
+  /// A fenced account is ready in the session whose grant has `epoch`.
+  void on_recovered(Epoch epoch);
   void on_balance(const ouch::AccountQueryResponse& report);
   void on_history_unavailable();
 
@@ -65,6 +68,7 @@ class ClientView {
 
   void on_acknowledged(const auto& report);
   Order* find_pending_request(OrderId order_id);
+  void check_unidentified_order(std::optional<OrderId> open_order_id);
   void reduce_order(OrderId order_id, Quantity quantity);
 
   GroundTruth& truth_;
@@ -75,6 +79,8 @@ class ClientView {
   std::set<TrueExecution> executions_;
   std::deque<Duration> query_times_;
   std::optional<Balance> last_balance_;
+  Epoch recovered_epoch_{};
+  std::optional<OrderId> unidentified_order_id_;  // The next resolution must report it as open.
   bool has_lost_history_ = false;
 };
 

@@ -207,11 +207,16 @@ void TradingClient::on_order_resolved(const OrderResolution& resolution) {
   environment_.coverage["sim_requests_resolved_without_reply"] += resolution.was_unanswered ? 1 : 0;
   trace_event("resolved", resolution.order.account_index, resolution.order.order_id,
               resolution.open_quantity)
-      .on_order_resolved(resolution);
+      .on_order_resolved(
+          resolution,
+          session_.get_grant(resolution.order.account_index).value_or(soup::Grant{}).prior_epoch);
 }
 
 void TradingClient::on_account_ready(std::uint8_t account_index, RecoveryOutcome outcome) {
   ClientView& view = trace_event("ready with outcome", account_index, {}, to_underlying(outcome));
+  if (outcome != RecoveryOutcome::kNotFenced) {
+    view.on_recovered(session_.get_grant(account_index).value().epoch);
+  }
   if (outcome == RecoveryOutcome::kHistoryUnavailable) {
     view.on_history_unavailable();
   }
