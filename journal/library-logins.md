@@ -27,6 +27,10 @@ These questions were settled by reasoning and tests; the alternatives were not b
 
 The libraries no longer send `+report_waits`: its heartbeats only decided whether an abandoned login counted.
 
+A wrong guess: that an account without a fence gets no Accepted, so that the new session which one caused served only the
+killed accounts of old gateways. A fence reply can follow the marker of a moved account. Without that branch, the
+simulator showed its restated orders as acks in 6 of 3,000 seeds. The libraries now discard them.
+
 ## Tests
 
 `tests/cluster/test_client_takeover.py` runs each scenario with both libraries against real nodes, through one line

@@ -203,6 +203,9 @@ void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
 }
 
 void ClientAccount::apply_report(const ouch::Accepted& report) {
+  if (report.is_restated) [[unlikely]] {
+    return;  // A fence reply can follow the marker of a moved account. It answers no request.
+  }
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     order->order_reference = report.order_reference;
     confirm_order(*order, report.state, report.quantity);

@@ -299,6 +299,8 @@ class Account:
                 return  # Its offset from the cursor is unknown. The next session restates it.
             engine_id = report.match_number >> _ENGINE_ID_SHIFT
             self.execution_cursor[engine_id] = self.execution_cursor.get(engine_id, 0) + 1
+        elif isinstance(report, Accepted) and report.is_restated:
+            return  # A fence reply can follow the marker of a moved account. It answers no request.
         elif isinstance(report, (Canceled, Modified)) and self.is_unfenced:
             return  # The application has not seen the restatement. The next session resolves it.
         elif isinstance(report, Rejected):

@@ -30,8 +30,9 @@ def test_reject_of_resolved_replace_is_dropped(account, event_types):
     assert event_types == [AccountReady, Rejected, OrderResolution]
 
 
-def test_unfenced_account_drops_cancels(account, event_types):
+def test_unfenced_account_drops_late_restatements_and_cancels(account, event_types):
     account.on_report(AccountQueryResponse(timestamp=0, next_order_id=1))
+    account.on_report(Accepted(5, "S", 9, "A", 5, is_restated=True))
     account.on_report(Canceled(timestamp=0, order_id=5, quantity=1, reason="U"))
     assert event_types == [AccountReady]
 

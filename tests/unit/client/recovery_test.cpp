@@ -134,6 +134,16 @@ TEST_F(RecoveryTest, UnfencedAccountDropsCancelOfUndeliveredRestatement) {
   EXPECT_EQ(take_events(), Events{"not_fenced"});
 }
 
+TEST_F(RecoveryTest, UnfencedAccountDoesNotTakeALateRestatementForAnAnswer) {
+  accept_login();
+  receive_report(ouch::AccountQueryResponse{.next_order_id = OrderId{1}});
+  const OrderId order_id = enter_order();
+  restate_order(order_id, 100);
+  receive_report(ouch::Rejected{.order_id = order_id, .reason = RejectReason::kStaleEpoch});
+  EXPECT_EQ(take_events(), (Events{"not_fenced", "rejected 1"}));
+  EXPECT_EQ(session_.get_order_count(0), 0);
+}
+
 TEST_F(RecoveryTest, UnfencedAccountResolvesOrdersOnlyAfterATakeover) {
   complete_login({0, 4});
   open_order();
