@@ -1,6 +1,7 @@
 #include "gateway/session/plain_recovery.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace kestrel::gateway {
@@ -32,9 +33,16 @@ bool PlainRecovery::withhold_report(const ClientReport& report) {
   if (report.is_restated) {
     answered_ids_.insert(report.order_id);
   }
+  if (defer_order(report)) {
+    return true;
+  }
   if (must_withhold(report)) {
     restated_count_ += report.is_restated ? 1 : 0;
     withheld_reports_.push_back(report);
+    if (!is_reject(report) && withheld_reports_.size() > restated_count_ + kMaxEntryCount) {
+      deferred_orders_.emplace();
+      release_reports();
+    }
     return true;
   }
   if (report.type == ReportType::kRejected || report.type == ReportType::kMassCanceled) {
@@ -57,7 +65,7 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
     // The request may be the resend of an order that is live or has executed.
     return report.order_id != OrderId{} && report.order_id <= get_max_resent_id();
   }
-  if (is_suspended_) {
+  if (is_suspended_ || deferred_orders_) {
     return false;
   }
   // A restated open quantity reflects the order's executions, so it must follow them.
@@ -70,6 +78,29 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
   const bool is_withheld = withheld_ids_.contains(report.order_id);
   has_withheld_execution_ = has_withheld_execution_ || (is_execution && is_withheld);
   return is_withheld;
+}
+
+bool PlainRecovery::defer_order(const ClientReport& report) {
+  if (!deferred_orders_) {
+    return false;
+  }
+  if (report.is_restated && report.executed_quantity > 0) {
+    deferred_orders_->add_order(report);
+    return true;
+  }
+  deferred_orders_->apply_report(report);
+  return false;
+}
+
+void PlainRecovery::release_reports() {
+  for (const ClientReport& report : std::exchange(withheld_reports_, {})) {
+    if (!defer_order(report)) {
+      (is_reject(report) ? withheld_reports_ : due_reports_).push_back(report);
+    }
+  }
+  withheld_ids_ = {};
+  has_withheld_execution_ = false;
+  restated_count_ = 0;
 }
 
 void PlainRecovery::on_fenced(OrderId highest_order_id, bool is_lower_bound) {
@@ -107,12 +138,10 @@ void PlainRecovery::suspend_replay() {
   if (std::exchange(is_suspended_, true)) {
     return;
   }
-  for (const ClientReport& report : std::exchange(withheld_reports_, {})) {
-    (is_reject(report) ? withheld_reports_ : due_reports_).push_back(report);
+  if (const auto deferred = std::exchange(deferred_orders_, std::nullopt)) {
+    std::ranges::copy(deferred->get_orders(), std::back_inserter(due_reports_));
   }
-  withheld_ids_ = {};
-  has_withheld_execution_ = false;
-  restated_count_ = 0;
+  release_reports();
 }
 
 void PlainRecovery::on_day_start() {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/client_messages.h"
+#include "gateway/session/deferred_orders.h"
 
 namespace kestrel::gateway {
 
@@ -16,6 +17,9 @@ namespace kestrel::gateway {
 ///
 /// While the day's executions are replayed, it withholds the reports that would mislead the client
 /// if they came first. Afterwards it answers the requests whose ids an earlier session used.
+///
+/// A busy account can have any number of live reports during a long replay. Beyond kMaxEntryCount
+/// they are released, and only the restated orders keep waiting, as DeferredOrders.
 class PlainRecovery {
  public:
   /// Bounds the withheld live reports, the resends and the executed orders.
@@ -52,9 +56,11 @@ class PlainRecovery {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   [[nodiscard]] bool has_replayed_executions() const { return has_replayed_executions_; }
+  /// Returns whether live reports have preceded the restatement of their orders.
+  [[nodiscard]] bool has_deferred_orders() const { return deferred_orders_.has_value(); }
   /// Excludes the rejects of a moved account.
   [[nodiscard]] bool has_withheld_reports() const {
-    return !is_moved_ && !withheld_reports_.empty();
+    return !is_moved_ && (!withheld_reports_.empty() || deferred_orders_);
   }
   [[nodiscard]] bool is_overflowing() const {
     return withheld_reports_.size() > restated_count_ + kMaxEntryCount ||
@@ -83,6 +89,10 @@ class PlainRecovery {
   void discard_rejects();
   void release_reject(ClientReport report);
   bool must_withhold(const ClientReport& report);
+  /// Releases the withheld reports, except the rejects and whatever defer_order takes.
+  void release_reports();
+  /// Returns whether `report` is a restated order that now waits in `deferred_orders_`.
+  bool defer_order(const ClientReport& report);
   void add_execution(const ClientReport& report);
   /// Returns std::nullopt if the order's executions are unknown.
   [[nodiscard]] std::optional<ExecutedOrder> find_executions(OrderId order_id) const;
@@ -103,6 +113,7 @@ class PlainRecovery {
   bool has_withheld_execution_ = false;
   boost::container::deque<ExecutedOrder> executed_orders_;  // The highest ids, ascending.
   std::vector<ClientReport> withheld_reports_;
+  std::optional<DeferredOrders> deferred_orders_;
   std::vector<ClientReport> due_reports_;
 };
 

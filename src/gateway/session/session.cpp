@@ -256,6 +256,7 @@ void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
       // The client would count them twice. It discards a restatement that has no end marker.
       return abort("a query with an ExecutionCursor must be the first packet after the login");
     }
+    abort_if_deferred(slot);
     if (slot.recovery->is_finished()) {
       discard_recovery(slot);
     } else {
@@ -535,6 +536,7 @@ void Session::select_mode(RecoveryMode mode) {
     if (mode == RecoveryMode::kPlain) {
       context_.accounts.replay_day(*slot.account, *this);
     } else {
+      abort_if_deferred(slot);
       discard_recovery(slot);
     }
   }
@@ -579,11 +581,23 @@ void Session::on_replay_report(Slot& slot, const ClientReport& report) {
 void Session::flush_recovery(Slot& slot) {
   slot.max_resent_id = slot.recovery->get_max_resent_id();
   for (ClientReport& report : slot.recovery->take_reports()) {
+    const std::size_t backlog_size = reports.get_backlog_size();
     report.account_index = static_cast<std::uint8_t>(&slot - slots_.data());
     encode_report(report);
+    if (!report.is_restated && report.type != ReportType::kCanceled) {  // Those are exempt anyway.
+      reports.exempt_bytes(reports.get_backlog_size() - backlog_size);  // It had no time to read.
+    }
   }
   if (slot.recovery->is_overflowing()) {
-    abort("more than 65536 resends, or reports that wait for a restatement, are of one account");
+    abort("more than 65536 resends, or rejects that wait for a fence, are of one account");
+  }
+}
+
+// A client that sends a Restated query would apply the live reports to quantities that reflect
+// them.
+void Session::abort_if_deferred(const Slot& slot) {
+  if (slot.recovery->has_deferred_orders()) {
+    abort("too many reports preceded the query with Restated");
   }
 }
 

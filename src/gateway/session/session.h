@@ -166,6 +166,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   [[nodiscard]] bool withhold_report(const ClientReport& report);
   /// Sends the reports that the slot's recovery has released.
   void flush_recovery(Slot& slot);
+  void abort_if_deferred(const Slot& slot);
   void discard_recovery(Slot& slot);
   void continue_replays();
 

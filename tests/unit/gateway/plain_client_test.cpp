@@ -295,6 +295,67 @@ TEST_F(PlainClientTest, ReplayAdvancesOnlyAsTheClientReads) {
   EXPECT_EQ(packets.back(), "next 6001");
 }
 
+/// LARGE has a partly executed bid, and gets more live executions than a session can withhold.
+class BusyAccountTest : public GatewayTest {
+ protected:
+  static constexpr Quantity kBidQuantity = 100'000;
+  static constexpr Quantity kLiveCount = PlainRecovery::kMaxEntryCount + 1000;
+
+  BusyAccountTest() {
+    genesis.accounts.front().balance = Money{1'000'000'000};
+    config.gateway.resume_window_bytes = 1 << 20;  // Less than the withheld reports.
+  }
+
+  /// Returns a session that has sent no packet. No replay can finish before the next delay filter.
+  TestClient start_busy_session() {
+    start_session("LARGE").execute_requests(make_buy(1, kBidQuantity));
+    seller_.emplace(start_session());
+    seller_->execute_requests(make_sell(++sell_id_, 1));
+    seller_->get_socket().is_recording = false;
+    get_cluster().set_delay_filter([](NodeId /*source*/, NodeId destination, MessageKind kind) {
+      return destination == kGateway1 && kind == MessageKind::kSnapshotReply;
+    });
+    return start_session("LARGE", 1);
+  }
+
+  void execute_bid() {
+    for (Quantity count = 1; count <= kLiveCount; ++count) {
+      seller_->send_requests(make_sell(++sell_id_, 1));
+      if (count % 100 == 0 || count == kLiveCount) {
+        get_cluster().run_for(1ms);
+      }
+    }
+  }
+
+ private:
+  std::optional<TestClient> seller_;
+  std::uint32_t sell_id_ = 0;
+};
+
+TEST_F(BusyAccountTest, PlainClientGetsEveryExecutionAndThenTheOpenQuantity) {
+  TestClient client = start_busy_session();
+  client.send_requests(ouch::AccountQuery{});
+  client.get_socket().capacity = 1 << 19;
+  execute_bid();
+  client.get_socket().capacity = SIZE_MAX;
+  Packets packets = client.receive_packets(0ms);
+  std::ranges::copy(client.receive_packets(), std::back_inserter(packets));
+  EXPECT_EQ(packets, Packets(kLiveCount, "executed 1 1@100"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(200ms),
+              ElementsAre("missed 1 1@100",
+                          "open 1 " + std::to_string(kBidQuantity - 1 - kLiveCount), "next 2"));
+}
+
+TEST_F(BusyAccountTest, LateCursorQueryGetsNoEndMarker) {
+  TestClient client = start_busy_session();
+  execute_bid();
+  get_cluster().set_delay_filter({});
+  EXPECT_EQ(client.receive_packets(200ms).size(), kLiveCount);
+  EXPECT_THAT(client.execute_requests(kCursorQuery),
+              ElementsAre(StartsWith("open 1"), StartsWith("+too many reports"), "closed"));
+}
+
 TEST_F(PlainClientTest, OrderOfAnAbandonedLoginStaysDead) {
   for (const bool is_disconnect_lost : {false, true}) {
     get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
@@ -372,6 +433,50 @@ TEST(PlainRecoveryTest, LiveExecutionDoesNotOvertakeAWithheldOne) {
 
   recovery.suspend_replay();
   EXPECT_FALSE(is_execution_withheld(2));
+}
+
+TEST(PlainRecoveryTest, DeferredOrdersReflectTheLiveReportsThatPrecedeThem) {
+  using enum ReportType;
+  PlainRecovery recovery;
+  const auto restate_order = [&](std::uint32_t order_id) {
+    EXPECT_TRUE(recovery.withhold_report({.type = kAccepted,
+                                          .is_restated = true,
+                                          .side = Side::kSell,
+                                          .order_id = OrderId{order_id},
+                                          .quantity = 100'000,
+                                          .executed_quantity = 1}));
+  };
+  for (const std::uint32_t order_id : {1, 2, 3}) {
+    restate_order(order_id);
+  }
+  ASSERT_TRUE(recovery.withhold_report(
+      {.type = kReplaced, .order_id = OrderId{5}, .original_order_id = OrderId{2}, .quantity = 7}));
+  for (std::size_t count = 0; count < PlainRecovery::kMaxEntryCount; ++count) {
+    ASSERT_TRUE(
+        recovery.withhold_report({.type = kExecuted, .order_id = OrderId{1}, .quantity = 1}));
+  }
+  EXPECT_FALSE(recovery.is_overflowing());
+  EXPECT_EQ(recovery.take_reports().size(), PlainRecovery::kMaxEntryCount + 1);
+  restate_order(4);
+  const ClientReport live_reports[] = {
+      {.type = kCanceled, .order_id = OrderId{1}, .quantity = 464},
+      {.type = kExecuted, .order_id = OrderId{5}, .quantity = 2},
+      {.type = kModified, .side = Side::kSellShort, .order_id = OrderId{3}, .quantity = 9},
+      {.type = kCanceled, .order_id = OrderId{4}, .quantity = 100'000}};
+  for (const ClientReport& report : live_reports) {
+    EXPECT_FALSE(recovery.withhold_report(report));
+  }
+  EXPECT_TRUE(recovery.has_withheld_reports());
+  recovery.finish_replay(/*is_complete=*/true, {});
+  std::vector<std::tuple<std::uint32_t, Side, Quantity, Quantity>> orders;
+  for (const ClientReport& order : recovery.take_reports()) {
+    orders.emplace_back(to_underlying(order.order_id), order.side, order.quantity,
+                        order.executed_quantity);
+  }
+  EXPECT_EQ(orders, (decltype(orders){{1, Side::kSell, 34'000, 65'537},
+                                      {2, Side::kSell, 0, 1},
+                                      {3, Side::kSellShort, 9, 1},
+                                      {4, Side::kSell, 0, 1}}));
 }
 
 TEST(PlainRecoveryTest, EveryResendGetsAnOutcomeHoweverManyLaterOrdersHaveExecuted) {
