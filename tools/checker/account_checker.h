@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "checker/balance_check.h"
@@ -67,6 +68,12 @@ class alignas(64) AccountChecker {
 
   // account_checker_restatement.cpp
   void on_session_start(std::uint32_t client_id);
+  /// Marks a request that precedes its session's restatement. That session may yet get a later
+  /// epoch than any other, so no restatement closes the request until it is unmarked.
+  void mark_early_order(OrderId order_id) { early_order_ids_.insert(order_id); }
+  void unmark_early_order(OrderId order_id) {
+    early_order_ids_.erase(early_order_ids_.find(order_id));
+  }
   void on_restatement(const Restatement& restatement);
   /// Call it after the live reports that preceded the end marker, which may be of an earlier day.
   void restart_order_ids(const Restatement& restatement);
@@ -130,9 +137,11 @@ class alignas(64) AccountChecker {
   RestatementCheck restatement_check_;
   ExposureCheck exposure_check_;
   BalanceCheck balance_check_;
+  std::multiset<OrderId> early_order_ids_;
   Epoch view_epoch_{};
   Epoch min_restatement_epoch_{};  // A restatement of a lower account epoch precedes the view.
   std::uint32_t view_day_number_ = 0;
+  std::uint32_t id_day_number_ = 0;       // The latest day whose lowest free order id is known.
   std::uint32_t restart_day_number_ = 0;  // The latest day on which the order ids restarted.
   OrderId highest_unacked_id_{};          // Of the requests that were rejected or never answered.
   OrderId first_order_id_{};              // Lower ids were used before this history.

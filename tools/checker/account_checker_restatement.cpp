@@ -46,7 +46,11 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
   if (restatement.session_index != view_session_index_) {
     return;
   }
-  const bool is_new_day = restatement.day_number > view_day_number_;
+  const bool is_new_day = restatement.day_number > id_day_number_;
+  // An early order that no engine has accepted raises only its own session's `next_order_id`.
+  if (!restatement.has_early_orders || restatement.next_order_id <= state_.highest_accepted_id) {
+    id_day_number_ = std::max(id_day_number_, restatement.day_number);
+  }
   view_day_number_ = std::max(view_day_number_, restatement.day_number);
   if (state_.min_series_epoch == kUnknownEpoch ||
       (is_new_day &&
@@ -124,6 +128,9 @@ void AccountChecker::resolve_order(Order& order, const Restatement& restatement)
   }
   if (is_unanswered) {
     highest_unacked_id_ = std::max(highest_unacked_id_, order.id);
+    if (!is_restated && early_order_ids_.contains(order.id)) {
+      return;
+    }
     refusal_check_.on_request_in_doubt(state_, order.request_index);
   }
   const Quantity highest_quantity = is_unanswered ? order.quantity : order.open_quantity;

@@ -1,5 +1,7 @@
 #include "checker/account_session.h"
 
+#include <utility>
+
 namespace kestrel::history {
 
 AccountSession::AccountSession(AccountChecker& account, std::uint32_t session_index)
@@ -61,9 +63,18 @@ void AccountSession::buffer_report(const LiveReport& report) {
   }
 }
 
+void AccountSession::unmark_early_orders() {
+  if (recovery_) {
+    for (const OrderId order_id : std::exchange(recovery_->early_order_ids, {})) {
+      account_->unmark_early_order(order_id);
+    }
+  }
+}
+
 void AccountSession::finish_recovery() {
+  account_->on_restatement(recovery_->restatement);
+  unmark_early_orders();
   const std::unique_ptr<Recovery> recovery = std::move(recovery_);
-  account_->on_restatement(recovery->restatement);
   for (const LiveReport& report : recovery->live_reports) {
     std::visit([this](const auto& message) { account_->on_report(session_index_, message); },
                report);

@@ -25,6 +25,9 @@ class AccountSession {
         // A replace does not always use up its id.
         highest_used_id_ = kIsEnter ? request.order_id : highest_used_id_;
         account_->on_request(session_index_, request);
+        if (recovery_) [[unlikely]] {
+          account_->mark_early_order(recovery_->early_order_ids.emplace_back(request.order_id));
+        }
       } else if constexpr (!kIsEnter) {
         account_->on_resent_replace(session_index_, request);
       }
@@ -55,6 +58,8 @@ class AccountSession {
   }
   void on_report(const ouch::AccountQueryResponse& report);
   void on_report(const ouch::MassCancelResponse& /*report*/) {}
+  /// Call it when the session ends.
+  void unmark_early_orders();
 
  private:
   using LiveReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Modified,
@@ -63,6 +68,7 @@ class AccountSession {
   struct Recovery {
     Restatement restatement;
     std::vector<LiveReport> live_reports;
+    std::vector<OrderId> early_order_ids;
     bool expects_end_marker = false;
   };
 

@@ -33,7 +33,9 @@ SessionId ShardAccounts::start_session(std::uint32_t client_id,
 }
 
 void ShardAccounts::end_session(SessionId session_id) {
-  sessions_.at(to_underlying(session_id)) = std::vector<AccountSession>{};
+  for (AccountSession& session : std::exchange(sessions_.at(to_underlying(session_id)), {})) {
+    session.unmark_early_orders();
+  }
 }
 
 AccountSession* ShardAccounts::find_session(SessionId session_id, std::uint8_t account_index) {

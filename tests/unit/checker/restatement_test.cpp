@@ -350,6 +350,53 @@ TEST_P(Scenario, DisplacedClientMayReadItsReportsLate) {
   EXPECT_EQ(expect_findings({}).counts.logged_ack_count, 2);
 }
 
+TEST_P(Scenario, EndMarkerThatIsReadLateLeavesTheEarlyOrderOfALaterLogin) {
+  start_session();
+  const SessionId old_session_id = session_id_;
+  const Epoch old_epoch = epoch_;
+  start_session(1);
+  send_order(1, {2, 20});
+  const SessionId new_session_id = std::exchange(session_id_, old_session_id);
+  const Epoch new_epoch = std::exchange(epoch_, old_epoch);
+  end_restatement();
+  session_id_ = new_session_id;
+  epoch_ = new_epoch;
+  end_restatement();
+  log_order(1, epoch_);
+  receive_ack(1);
+  EXPECT_EQ(expect_findings({}).counts.logged_ack_count, 1);
+}
+
+TEST_P(Scenario, DisplacedClientMaySendTheIdOfAnEarlyOrder) {
+  log_in();
+  const SessionId old_session_id = session_id_;
+  start_session(1);
+  send_order(1, {2, 20});
+  const SessionId new_session_id = std::exchange(session_id_, old_session_id);
+  send_order(1, {2, 20});
+  session_id_ = new_session_id;
+  end_restatement();
+  log_order(1, epoch_);
+  receive_ack(1);
+  EXPECT_EQ(expect_findings({}).counts.logged_ack_count, 1);
+}
+
+TEST_P(Scenario, RejectedEarlyOrderDoesNotHideTheRestartOfOrderIds) {
+  log_in_on_day(1);
+  accept_order(1, {2, 20});
+  receive_cancel(1, 2, CancelReason::kExpired);
+  start_session(1);
+  send_order(9, {2, 20});
+  receive_reject(9, RejectReason::kUnavailable);
+  feed_message(ouch::AccountQueryResponse{.next_order_id = OrderId{10},
+                                          .execution_cursor = ouch::ExecutionCursor{},
+                                          .epoch = epoch_,
+                                          .trading_day = 2});
+  log_in_on_day(2);
+  accept_order(1, {3, 30});
+  expect_findings({});
+}
+
 TEST_P(Scenario, TwoClientsMaySendTheSameId) {
   log_in();
   const SessionId old_session_id = session_id_;
