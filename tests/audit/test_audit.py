@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from kestrel_audit.checker import check_events
-from kestrel_audit.history import DELAYED_LOGIN_PACKET, History
-from kestrel_audit.protocol import Tag, decode_report, encode_option, get_engine_id
+from kestrel_audit.history import GRANT_PREFIX, NEVER, History
+from kestrel_audit.protocol import UNAVAILABLE, Tag, decode_report, encode_option, get_engine_id
 from kestrel_audit.record import read_events
 
 AUDIT_SCRIPT = Path(__file__).parents[2] / "scripts/audit"
@@ -197,9 +197,37 @@ def reject_restated_orders(events):
         event["message"] = (struct.pack(">c8xIH16x", b"J", report.order_id, 0x104) + option).hex()
 
 
-def close_active_session(events):
-    event = select_reports(events, is_live_accept)[-1]
-    events.append(event | {"type": "packet", "text": DELAYED_LOGIN_PACKET, "time": float("inf")})
+def end_last_sessions(events):
+    for account in History(events).accounts.values():
+        events.append({"type": "packet", "session": account.views[-1].session_id, "text": "Z"})
+
+
+def change_numberings(events, compute_fields):
+    for event in select_events(events, "session"):
+        if event["numbering"]["run"] != 0:
+            event["numbering"].update(compute_fields(event["numbering"]))
+
+
+def change_grants(events, compute_text):
+    for event in select_events(events, "packet"):
+        if event["text"].startswith(GRANT_PREFIX):
+            event["text"] = compute_text(event["text"])
+
+
+def reject_early_orders(events):
+    """Give each first order `unavailable` at once, and space the logins so that none overlap."""
+    for view in list_views(events):
+        if view.login.accept_index != NEVER:
+            order_id = min(view.send_indexes, key=view.send_indexes.get, default=0)
+            index, report = view.reports[-1] if view.reports else (None, None)
+            if report and view.send_indexes.get(order_id, NEVER) < view.login.accept_index:
+                option = encode_option(Tag.ACCOUNT_INDEX, bytes([report.account_index]))
+                message = struct.pack(">c8xIH16x", b"J", order_id, UNAVAILABLE) + option
+                events[index]["message"] = message.hex()
+    session_times = {event["session"]: 10 * index
+                     for index, event in enumerate(select_events(events, "session"))}
+    for event in events:
+        event["time"] = session_times.get(event.get("session"), -10)
 
 
 def change_events(events, event_type, **fields):
@@ -219,7 +247,8 @@ MUTATIONS = {
     "P1_filled_within_balance trade_within_order_terms": multiply_one_trade,
     "P2_stale_owner_accepts_nothing": lambda events: accept_rejected_orders(events, 0x103),
     "P2_epoch_is_unique": lambda events: change_options(events, Tag.EPOCH, lambda value: 1),
-    "P2_epoch_rises": lambda events: change_options(events, Tag.EPOCH, lambda value: -value),
+    "P2_epoch_rises login_after_accept_wins overtaken_early_order_stays_dead":
+        lambda events: change_options(events, Tag.EPOCH, lambda value: -value),
     "P3_balance_is_exact": misreport_one_balance,
     "P4_acked_order_survives":
         lambda events: erase_reports(events, lambda report: report.is_ack and report.is_restated),
@@ -248,7 +277,15 @@ MUTATIONS = {
     "resend_gets_its_outcome order_unknown_to_plain_client_is_dead": reject_restated_orders,
     "reduction_precedes_later_ack":
         lambda events: erase_reports(events, lambda report: report.kind == "canceled"),
-    "only_delayed_login_is_closed": close_active_session,
+    "only_later_login_ends_session": end_last_sessions,
+    "older_login_never_wins":
+        lambda events: change_numberings(events, lambda old: {"number": -old["number"]}),
+    "reconnect_spares_other_clients":
+        lambda events: change_numberings(events, lambda old: {"is_reconnect": True}),
+    "prior_epoch_shows_other_clients":
+        lambda events: change_grants(events, lambda text: text + "0"),
+    "login_is_refused_only_with_cause": lambda events: change_grants(events, lambda text: "H"),
+    "early_order_is_unavailable_only_after_conflict": reject_early_orders,
     "repeated_action_has_same_outcome": apply_repeated_actions,
     "resume_repeats_reports": change_resumed_reports,
     "only_isolated_gateway_closes_sessions":

@@ -1,7 +1,7 @@
 """Runs every check on a record."""
 
-from . import (balance_checks, cancel_checks, control_checks, order_checks, ownership_checks,
-               recovery_checks)
+from . import (balance_checks, cancel_checks, control_checks, login_checks, order_checks,
+               ownership_checks, recovery_checks)
 from .history import History
 from .record import Event
 
@@ -13,6 +13,10 @@ ACCOUNT_CHECKS = [
     cancel_checks.check_cancels,
     control_checks.check_controls,
     control_checks.check_band_trades,
+    login_checks.check_login_order,
+    login_checks.check_lost_accounts,
+    login_checks.check_early_orders,
+    login_checks.check_early_rejects,
     order_checks.check_acks,
     order_checks.check_request_order,
     order_checks.check_trades,

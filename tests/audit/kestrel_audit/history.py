@@ -1,5 +1,6 @@
 """Indexes a record by account and session. Every `*_index` is a position in the record."""
 
+import math
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -9,8 +10,7 @@ from .record import Event
 from .risk_desk import parse_amount
 
 NEVER = sys.maxsize
-DELAYED_LOGIN_PACKET = "+the account changed while this login was delayed"
-MIN_LOGIN_DELAY_SECONDS = 0.1
+GRANT_PREFIX = "+grant="
 
 
 @dataclass
@@ -52,13 +52,34 @@ class Action:
 
 
 @dataclass
+class SessionLogin:
+    """The first Login Request of a session. A plain one has run 0."""
+
+    run: int
+    number: int
+    is_reconnect: bool
+    has_early_cancel: bool = False
+    flush_index: int = NEVER  # The requests before it have reached the gateway's host.
+    accept_index: int = NEVER
+    close_index: int = NEVER
+    end_index: int = NEVER  # Of End of Session.
+
+
+@dataclass
+class Grant:
+    epoch: int
+    prior_epoch: int
+
+
+@dataclass
 class View:
     """One account's traffic in one session."""
 
     session_id: str
     address: str
     start_index: int
-    start_time: float
+    login: SessionLogin
+    grant: Grant | None = None
     connect_indexes: list[int] = field(default_factory=list)
     requests: list[tuple[int, Request]] = field(default_factory=list)
     reports: list[tuple[int, Report]] = field(default_factory=list)
@@ -124,6 +145,9 @@ class History:
         self.check_counts: Counter[str] = Counter()
         self.coverage: Counter[str] = Counter()
         self._sessions: dict[str, list[tuple[Account, View]]] = {}
+        self._logins: dict[str, SessionLogin] = {}
+        self._events = events
+        self._fault_periods: list[tuple[float, float]] = []  # Start and end times.
         self._messages: dict[str, list[str]] = defaultdict(list)
         self._actions: dict[str, Action] = {}
         self._counter_values: Counter[tuple[int, str]] = Counter()  # By pid and name.
@@ -140,14 +164,28 @@ class History:
             self.violations.append((rule, text))
         return is_satisfied
 
+    def get_time(self, index: int) -> float:
+        return math.inf if index == NEVER else float(self._events[index]["time"])
+
+    def may_have_fault(self, start_time: float, end_time: float) -> bool:
+        """A record without any fault is of a cluster whose faults the audit does not know."""
+        return not self._fault_periods or any(start <= end_time and start_time <= end
+                                              for start, end in self._fault_periods)
+
+    def _on_fault(self, index: int, event: Event) -> None:
+        self._fault_periods.append((event["time"], math.inf))
+
+    def _on_recovery(self, index: int, event: Event) -> None:
+        self._fault_periods[-1] = self._fault_periods[-1][0], event["time"]
+
     def _on_setup(self, index: int, event: Event) -> None:
         self.accounts = {account_id: Account(account_id, event["balance"])
                          for account_id in event["account_ids"]}
 
     def _on_session(self, index: int, event: Event) -> None:
+        login = self._logins[event["session"]] = SessionLogin(**event["numbering"])
         self._sessions[event["session"]] = [
-            (self.accounts[account_id], View(event["session"], event["address"], index,
-                                             event["time"]))
+            (self.accounts[account_id], View(event["session"], event["address"], index, login))
             for account_id in event["account_ids"]]
         for account, view in self._sessions[event["session"]]:
             account.views.append(view)
@@ -155,6 +193,12 @@ class History:
     def _on_connect(self, index: int, event: Event) -> None:
         for _, view in self._sessions[event["session"]]:
             view.connect_indexes.append(index)
+
+    def _on_flush(self, index: int, event: Event) -> None:
+        self._logins[event["session"]].flush_index = index
+
+    def _on_close(self, index: int, event: Event) -> None:
+        self._logins[event["session"]].close_index = index
 
     def _on_request(self, index: int, event: Event) -> None:
         request = Request(**event["request"])
@@ -166,6 +210,8 @@ class History:
             account.send_indexes.setdefault(request.order_id, index)
         if request.kind in ("cancel", "modify", "replace", "mass_cancel"):
             account.amendments[request.original_id].append((index, request))
+        if request.kind in ("cancel", "modify", "mass_cancel") and view.login.accept_index == NEVER:
+            view.login.has_early_cancel = True
 
     def _on_report(self, index: int, event: Event) -> None:
         messages, sequence = self._messages[event["session"]], event["sequence"]
@@ -203,15 +249,16 @@ class History:
         return Report("canceled", report.order_id, quantity=quantity)
 
     def _on_packet(self, index: int, event: Event) -> None:
-        is_delayed_login = event["text"] == DELAYED_LOGIN_PACKET
-        self.coverage["delayed_logins_closed"] += is_delayed_login
-        self.check_rule("requests_are_well_formed", event["text"][0] != "+" or is_delayed_login,
-                        event=event)
-        if is_delayed_login:
-            views = [view for _, view in self._sessions[event["session"]]]
-            self.check_rule("only_delayed_login_is_closed",
-                            event["time"] - views[0].start_time >= MIN_LOGIN_DELAY_SECONDS
-                            and not all(view.list_live_acks() for view in views), index=index)
+        text, login = event["text"], self._logins[event["session"]]
+        is_grant = text.startswith(GRANT_PREFIX)
+        self.check_rule("requests_are_well_formed", text[0] != "+" or is_grant, event=event)
+        if is_grant:
+            account_index, epoch, prior_epoch = map(int, text.removeprefix(GRANT_PREFIX).split(","))
+            self._sessions[event["session"]][account_index][1].grant = Grant(epoch, prior_epoch)
+        elif text[0] == "A":
+            login.accept_index = min(login.accept_index, index)
+        elif text == "Z":
+            login.end_index = min(login.end_index, index)
 
     def _on_crashes(self, index: int, event: Event) -> None:
         self.check_rule("no_node_crashes", not event["names"], index=index, names=event["names"])

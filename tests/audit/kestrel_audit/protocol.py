@@ -7,6 +7,7 @@ from enum import IntEnum
 DAY = "0"
 IMMEDIATE_OR_CANCEL = "3"
 INVALID_ORDER_ID = 0x10B
+UNAVAILABLE = 0x100
 
 Cursor = dict[int, int]  # Execution count by engine id.
 

@@ -1,7 +1,7 @@
 """The audit's record: one JSON object a line, in an order that respects real time.
 
 An action is recorded before it starts and an observation after it is made. So if an observation
-has a lower index than an action, it happened first. No check needs a clock.
+has a lower index than an action, it happened first. Only check_early_rejects needs a clock.
 """
 
 import json

@@ -20,13 +20,24 @@ class Login:
     account_ids: list[int]
 
 
+@dataclass(frozen=True)
+class Numbering:
+    """Orders the logins of one client. A plain login has run 0."""
+
+    run: int = 0
+    number: int = 0
+    is_reconnect: bool = False
+
+
 class Session:
     """Sending or receiving raises OSError once the connection has ended."""
 
-    def __init__(self, recorder: Recorder, login: Login, address: str) -> None:
+    def __init__(self, recorder: Recorder, login: Login, address: str,
+                 numbering: Numbering = Numbering()) -> None:
         self._recorder = recorder
         self._login = login
         self._address = address
+        self._numbering = numbering
         self._id = uuid.uuid4().hex[:12]
         self._socket = socket.socket()
         self._buffer = bytearray()
@@ -34,21 +45,30 @@ class Session:
         self.name = ""
         self.next_sequence = 1
         recorder.add_event("session", session=self._id, address=address,
-                           account_ids=login.account_ids)
+                           account_ids=login.account_ids, numbering=vars(numbering))
 
     def connect(self, sequence: int = 1) -> None:
         """Log in, or resume at `sequence` if the session already has a name."""
-        self.close()
+        self._socket.close()
         self._recorder.add_event("connect", session=self._id)
         host, port = self._address.split(":")
         self._socket = socket.create_connection((host, int(port)), timeout=5)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._buffer.clear()
+        name, numbering = self.name, self._numbering
+        if numbering.run != 0 and not name:
+            name = f"{'R' if numbering.is_reconnect else 'T'}{numbering.number:09X}"
+            sequence = numbering.run
         self._socket.sendall(
-            encode_login(self._login.username, self._login.password, self.name, sequence))
+            encode_login(self._login.username, self._login.password, name, sequence))
 
     def close(self) -> None:
         self._socket.close()
+        self._recorder.add_event("close", session=self._id)
+
+    def record_flush(self) -> None:
+        """Record that the requests so far have been sent. Call it at most once."""
+        self._recorder.add_event("flush", session=self._id)
 
     def wait_for_close(self, timeout_seconds: float) -> bool:
         """Return whether the gateway closed the connection within `timeout_seconds`."""

@@ -14,7 +14,7 @@ from .cluster import TIMEOUT_SECONDS
 from .protocol import DAY, IMMEDIATE_OR_CANCEL, Report, Request, Tag, get_engine_id
 from .record import Recorder
 from .risk_desk import UNITS_PER_DOLLAR, WIDE_BAND, RiskDesk, format_amount
-from .session import Login, Session
+from .session import Login, Numbering, Session
 
 INITIAL_BALANCE = 10_000 * UNITS_PER_DOLLAR
 REFERENCE_PRICE = 100 * UNITS_PER_DOLLAR
@@ -71,12 +71,22 @@ class Workload:
 
     def run_sessions(self, logins: list[Login], seed: float, stop_event: threading.Event) -> None:
         generator = random.Random(seed)
+        runs = [generator.randrange(1, 2**63) for _ in range(2)]
+        numbers = itertools.count(1)
         with ThreadPoolExecutor(16) as executor:
             futures = []
             while not stop_event.wait(generator.uniform(0.05, 1.2)):
                 for _ in range(generator.choice([1, 1, 2])):
-                    futures.append(executor.submit(self._run_session, generator.choice(logins),
-                                                   random.Random(generator.random()), stop_event))
+                    numbering = Numbering()
+                    if generator.random() < 0.6:
+                        [run] = generator.choices(runs, [4, 1])
+                        numbering = Numbering(run, next(numbers), generator.random() < 0.3)
+                    futures.append(executor.submit(
+                        self._run_session, generator.choice(logins), numbering,
+                        random.Random(generator.random()), stop_event))
+                if generator.random() < 0.3:
+                    futures.append(executor.submit(self._abandon_login, generator.choice(logins),
+                                                   random.Random(generator.random())))
             for future in futures:
                 future.result()
 
@@ -119,17 +129,32 @@ class Workload:
             raise ConnectionError("the gateway is temporarily unavailable")
         return [order.order_id for order in orders]
 
-    def _run_session(self, login: Login, generator: random.Random,
+    def _abandon_login(self, login: Login, generator: random.Random) -> None:
+        """Close a plain login with an early order, without reading its answer."""
+        address = generator.choice(self._addresses)
+        with suppress(OSError), closing(Session(self._recorder, login, address)) as session:
+            session.connect()
+            session.send_requests(
+                [self._make_order(AccountState(login.account_ids[0], 0), generator)])
+            time.sleep(generator.choice([0, 0.001, 0.1]))
+
+    def _run_session(self, login: Login, numbering: Numbering, generator: random.Random,
                      stop_event: threading.Event) -> None:
+        if numbering.run != 0 and generator.random() < 0.2:
+            stop_event.wait(generator.uniform(0, 2))  # Higher numbers overtake it.
         states = [AccountState(account_id, index)
                   for index, account_id in enumerate(login.account_ids)]
         end_time = time.monotonic() + generator.uniform(0.5, 8)
         address = generator.choice(self._addresses)
-        with suppress(OSError), closing(Session(self._recorder, login, address)) as session:
+        session = Session(self._recorder, login, address, numbering)
+        with suppress(OSError), closing(session):
             session.connect()
             is_plain = generator.random() < 0.15
             for state in states:
                 session.send_requests(self._make_recovery_requests(state, is_plain, generator))
+                if generator.random() < 0.5:
+                    session.send_requests([self._make_order(state, generator)])
+            session.record_flush()
             unread_sequence = 1
             while time.monotonic() < end_time and not stop_event.wait(generator.uniform(0, 0.02)):
                 reports = session.receive_reports(0)
@@ -181,6 +206,11 @@ class Workload:
         if state.fence_cursor is not None:
             self._cursors[state.account_id] = state.fence_cursor + state.live_execution_counts
 
+    def _make_order(self, state: AccountState, generator: random.Random) -> Request:
+        side = generator.choice("BS")
+        return Request("enter", state.account_index, next(self._order_ids[state.account_id]), 0,
+                       generator.choice(self.symbols), side, *draw_terms(side, generator))
+
     def _make_requests(self, state: AccountState, generator: random.Random) -> list[Request]:
         weights = {"enter": 22, "burst": 3, "limit": 6, "cancel": 27, "replace": 18, "resend": 4,
                    "modify": 5, "balance": 20, "mass_cancel": 0.3}
@@ -204,9 +234,8 @@ class Workload:
             orders = [Request(kind, index, next(order_ids), original.order_id, original.symbol,
                               original.side, *draw_terms(original.side, generator))]
         else:
-            sides = generator.choices("BS", k=12 if kind == "burst" else 1)
-            orders = [Request("enter", index, next(order_ids), 0, generator.choice(self.symbols),
-                              side, *draw_terms(side, generator)) for side in sides]
+            orders = [self._make_order(state, generator)
+                      for _ in range(12 if kind == "burst" else 1)]
             if kind == "limit" and state.available_amount > 0:
                 # Within a few units of the available amount, on either side of it.
                 order = orders[0]
