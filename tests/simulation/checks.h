@@ -17,14 +17,15 @@ enum class Check : std::uint8_t {
   kDurableAck,
   kGapRefusal,
   kAccountLimit,
+  kLogin,     // Which login gets an account.
   kProtocol,  // An interface contract other than the five promises.
   kLiveness,
   kHistory,  // Any finding of the checker in tools/checker.
 };
 
 /// Indexed by Check.
-inline constexpr std::array kCheckNames{"P1",     "P2",       "P3",       "P4",     "P5",
-                                        "limits", "protocol", "liveness", "history"};
+inline constexpr std::array kCheckNames{"P1",     "P2",    "P3",       "P4",       "P5",
+                                        "limits", "login", "protocol", "liveness", "history"};
 
 /// Ends a run. The message starts with the name of the check.
 class CheckFailure : public std::runtime_error {

@@ -54,6 +54,11 @@ Repair start_plain_login(SimulatedCluster& cluster, Duration /*duration*/) {
   return client.log_in() ? [&client] { client.log_out(); } : Repair{};
 }
 
+Repair start_login_race(SimulatedCluster& cluster, Duration duration) {
+  RacingClient& client = cluster.environment.random.draw_element(cluster.racing_clients);
+  return client.start_race(duration) ? do_nothing : Repair{};
+}
+
 }  // namespace
 
 std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
@@ -63,7 +68,8 @@ std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
           {"client_pause", bind_cluster(pause_client)},
           {"client_move", bind_cluster(move_client)},
           {"competing_login", bind_cluster(start_competing_login)},
-          {"plain_login", bind_cluster(start_plain_login), 30ms}};
+          {"plain_login", bind_cluster(start_plain_login), 30ms},
+          {"login_race", bind_cluster(start_login_race), 30ms}};
 }
 
 }  // namespace kestrel::simulation

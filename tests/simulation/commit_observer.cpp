@@ -48,7 +48,9 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
     KESTREL_ASSERT(index == group.entry_hashes.size(), "entries before {} were not observed",
                    index);
     check_quorum(node_id, group, entries.get_cursor().get_position());
-    if (is_engine && entry->is_command()) {
+    if (!is_engine) {
+      truth_.sequencer_view = entries.get_cursor().get_position().view;
+    } else if (entry->is_command()) {
       apply_engine_command(static_cast<EngineId>(node_id.index),
                            {entry->header.tag, entry->get_body()}, entries.get_cursor().get_time());
     }

@@ -9,6 +9,7 @@
 #include "core/order.h"
 #include "simulation/control_checker.h"
 #include "simulation/environment.h"
+#include "simulation/login_checker.h"
 #include "wire/stream_event.h"
 
 namespace kestrel::simulation {
@@ -111,6 +112,7 @@ struct GroundTruth {
   std::vector<StreamEvent> events;
   /// Leads `events` while only a replica that cannot journal them has applied the newest ones.
   Sequence committed_sequence{};
+  std::uint64_t sequencer_view = 0;  // Of the newest committed entry.
 
   /// By engine: executions that the stream has yet to report, oldest first.
   std::vector<std::deque<TrueExecution>> unreported_executions;
@@ -121,6 +123,7 @@ struct GroundTruth {
   /// Orders that a client was told are not live. No engine may accept one afterwards.
   std::set<ClientOrderId> closed_orders;
   ControlChecker controls{*this};
+  LoginChecker logins{*this};
 };
 
 }  // namespace kestrel::simulation

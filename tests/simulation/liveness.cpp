@@ -47,6 +47,17 @@ class LivenessCheck {
     return wait_until_converged("query the final balances");
   }
 
+  /// Every gateway has applied the last login, so a new one has no conflict.
+  Result<> serve_early_order() {
+    scheduler_.run_for(cluster_.environment.scenario.config.gateway.heartbeat_interval);
+    RacingClient& client = cluster_.environment.random.draw_element(cluster_.racing_clients);
+    for (TradingClient& primary_client : cluster_.primary_clients) {
+      primary_client.log_out();
+    }
+    client.send_early_order();
+    return wait_until("serve an early order", [&] { return client.check_early_order_served(); });
+  }
+
   Result<> restore_group() {
     Random& random = cluster_.environment.random;
     const Host& member = cluster_.hosts.at(
@@ -253,6 +264,13 @@ bool check_liveness(SimulatedCluster& cluster, Administrator& administrator,
   cluster.environment.checks.require(result.has_value(), Check::kLiveness, "{}",
                                      result ? "" : result.error().message);
   return true;
+}
+
+void check_early_order(SimulatedCluster& cluster, Administrator& administrator) {
+  ++cluster.environment.coverage["sim_early_orders_without_faults"];
+  const Result<> result = LivenessCheck{cluster, administrator}.serve_early_order();
+  cluster.environment.checks.require(result.has_value(), Check::kLogin, "{}",
+                                     result ? "" : result.error().message);
 }
 
 void check_restored_group(SimulatedCluster& cluster, Administrator& administrator) {

@@ -18,4 +18,8 @@ bool check_liveness(SimulatedCluster& cluster, Administrator& administrator,
 /// and requires that this group, and no other, stops.
 void check_restored_group(SimulatedCluster& cluster, Administrator& administrator);
 
+/// Requires that a login with no competitor gets its early order served. Call it after
+/// check_liveness, with no permanent fault.
+void check_early_order(SimulatedCluster& cluster, Administrator& administrator);
+
 }  // namespace kestrel::simulation

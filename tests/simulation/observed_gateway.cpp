@@ -32,11 +32,14 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
     check_snapshots(datagram.payload);
   }
   checker_.set_time(now.monotonic);
+  login_tap_.set_time(now.monotonic);
   checker_.on_datagram(datagram);
   gateway_.on_datagram(datagram, now);
   for (Bytes messages = channel_taps_.front().take_received_messages(datagram);
        !messages.empty();) {
-    checker_.on_sequencer_message(consume_message(messages));
+    const Bytes message = consume_message(messages);
+    checker_.on_sequencer_message(message);
+    login_tap_.on_sequencer_message(message);
   }
   check_queued_messages();
   has_datagram_batch_ = true;
@@ -44,6 +47,7 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
 
 void ObservedGateway::on_poll(ClockReading now) {
   checker_.set_time(now.monotonic);
+  login_tap_.set_time(now.monotonic);
   if (std::exchange(has_datagram_batch_, false)) {
     gateway_.on_poll(now);
     on_flush(now);
@@ -59,12 +63,14 @@ void ObservedGateway::on_flush(ClockReading now) {
 
 void ObservedGateway::on_connect(ConnectionId connection_id, ClockReading now) {
   connections_[connection_id] = {};
+  login_tap_.on_connect(connection_id, listener_.get_connection(connection_id));
   gateway_.on_connect(connection_id, now);
 }
 
 void ObservedGateway::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) {
   Connection& connection = connections_.at(connection_id);
   const auto on_packet = [&](const soup::Packet& packet) {
+    login_tap_.on_input(connection_id, packet);
     if (packet.type == soup::PacketType::kLoginRequest) {
       connection.username = soup::decode_login_request(packet.payload).value().username;
     } else if (packet.type == soup::PacketType::kUnsequencedData) {
@@ -72,12 +78,14 @@ void ObservedGateway::on_data(ConnectionId connection_id, Bytes bytes, ClockRead
                                  truth_.login_accounts.at(connection.username));
     }
   };
+  login_tap_.on_read();
   read_packets(connection.input_reader, bytes, on_packet);
   gateway_.on_data(connection_id, bytes, now);
 }
 
 std::size_t ObservedGateway::write(ConnectionId connection_id, Bytes bytes) {
   const auto on_packet = [&](const soup::Packet& packet) {
+    login_tap_.on_output(connection_id, packet);
     if (packet.type == soup::PacketType::kSequencedData) {
       const ouch::Report report = ouch::decode_report(packet.payload).value();
       if (const auto* rejected = std::get_if<ouch::Rejected>(&report)) {
@@ -93,9 +101,12 @@ std::size_t ObservedGateway::write(ConnectionId connection_id, Bytes bytes) {
 void ObservedGateway::check_queued_messages() {
   for (ChannelTap& tap : channel_taps_) {
     for (Bytes messages = tap.take_queued_messages(); !messages.empty();) {
-      checker_.on_queued_message(consume_message(messages));
+      const Bytes message = consume_message(messages);
+      checker_.on_queued_message(message);
+      login_tap_.on_queued_message(message);
     }
   }
+  login_tap_.check_output();
 }
 
 void ObservedGateway::check_snapshots(Bytes payload) {

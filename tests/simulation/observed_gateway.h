@@ -6,13 +6,14 @@
 #include "gateway/gateway.h"
 #include "simulation/channel_tap.h"
 #include "simulation/decision_checker.h"
+#include "simulation/login_tap.h"
 #include "simulation/tcp_listener.h"
 #include "wire/soup.h"
 
 namespace kestrel::simulation {
 
-/// A Gateway with its client port. Passes its input and output to a DecisionChecker, and checks the
-/// snapshots that it gets (P3).
+/// A Gateway with its client port. Passes its input and output to a DecisionChecker and a LoginTap,
+/// and checks the snapshots that it gets (P3).
 class ObservedGateway final : public Node, private ConnectionHandler, private ConnectionTransport {
  public:
   ObservedGateway(const NodeContext& context, GroundTruth& truth, TcpListener& listener,
@@ -44,6 +45,9 @@ class ObservedGateway final : public Node, private ConnectionHandler, private Co
   bool has_unread_input(ConnectionId connection_id) override {
     return listener_.has_unread_input(connection_id);
   }
+  bool has_peer_closed(ConnectionId connection_id) override {
+    return listener_.has_peer_closed(connection_id);
+  }
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     listener_.set_reading_paused(connection_id, is_paused);
   }
@@ -56,6 +60,7 @@ class ObservedGateway final : public Node, private ConnectionHandler, private Co
   GroundTruth& truth_;
   TcpListener& listener_;
   DecisionChecker checker_{truth_};
+  LoginTap login_tap_{truth_};
   Gateway gateway_;
   std::vector<ChannelTap> channel_taps_;  // The sequencer's is the first.
   std::map<ConnectionId, Connection> connections_;

@@ -23,6 +23,7 @@ SimulatedCluster::SimulatedCluster(Environment& run_environment)
   }
   for (const Login& login : environment.scenario.genesis.logins) {
     plain_clients.emplace_back(truth, listeners, login);
+    racing_clients.emplace_back(truth, listeners, history.get_shard(0), client_count_++, login);
     if (primary_clients.size() < environment.scenario.primary_login_count) {
       add_primary_client(login);
     } else {
@@ -93,7 +94,7 @@ void SimulatedCluster::add_hosts() {
 TradingClient& SimulatedCluster::add_client(std::deque<TradingClient>& clients,
                                             const Login& login) {
   TradingClient& client =
-      clients.emplace_back(truth, listeners, history.get_shard(0), generators_.size(), login);
+      clients.emplace_back(truth, listeners, history.get_shard(0), client_count_++, login);
   generators_.emplace_back(truth, client, environment.scenario.fault_phase_duration);
   return client;
 }

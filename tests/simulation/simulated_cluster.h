@@ -9,6 +9,7 @@
 #include "simulation/host.h"
 #include "simulation/order_generator.h"
 #include "simulation/plain_client.h"
+#include "simulation/racing_client.h"
 #include "simulation/trading_client.h"
 
 namespace kestrel::simulation {
@@ -35,6 +36,7 @@ struct SimulatedCluster {
   std::deque<TradingClient> primary_clients;
   std::deque<TradingClient> competing_clients;   // Share accounts with the primary clients.
   std::deque<PlainClient> plain_clients;         // Likewise.
+  std::deque<RacingClient> racing_clients;       // Likewise.
   std::set<NodeId> groups_beyond_failure_model;  // These may stay down.
   std::optional<NodeId> restored_group;          // Its later processes contradict the ground truth.
 
@@ -44,6 +46,7 @@ struct SimulatedCluster {
   void add_replica_group(NodeId group);
   TradingClient& add_client(std::deque<TradingClient>& clients, const Login& login);
 
+  std::uint32_t client_count_ = 0;
   std::deque<OrderGenerator> generators_;
 };
 

@@ -78,6 +78,8 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
   finish_history_checks(cluster, is_complete);
   if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.1)) {
     check_restored_group(cluster, administrator);
+  } else if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.3)) {
+    check_early_order(cluster, administrator);
   }
   for (Host& host : cluster.hosts) {
     host.kill_process();  // Collects its counters.

@@ -54,7 +54,7 @@ bool TcpConnection::take_writable_event(TcpSide side) {
 
 bool TcpConnection::is_at_end_of_stream(TcpSide side) {
   const Endpoint& endpoint = get_endpoint(side);
-  return endpoint.has_end_of_stream && endpoint.arrived_size == 0;
+  return endpoint.close_time && endpoint.arrived_size == 0;
 }
 
 void TcpConnection::close_side(TcpSide side) {
@@ -85,7 +85,7 @@ Duration TcpConnection::reserve_arrival(Endpoint& receiver) {
 
 void TcpConnection::schedule_end_of_stream(Endpoint& receiver, Duration delay) {
   environment_.scheduler.schedule_task(delay, [self = shared_from_this(), &receiver] {
-    receiver.has_end_of_stream = true;
+    receiver.close_time = receiver.close_time.value_or(self->environment_.scheduler.get_time());
     receiver.request_step();
   });
 }

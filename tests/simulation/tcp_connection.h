@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "core/bytes.h"
 #include "simulation/poller.h"
@@ -13,7 +14,8 @@ enum class TcpSide : std::uint8_t { kClient, kServer };
 /// Two ordered byte streams with delay, a bounded window and arbitrary read boundaries.
 class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
  public:
-  explicit TcpConnection(Environment& environment) : environment_{environment} {}
+  explicit TcpConnection(Environment& environment)
+      : environment_{environment}, connect_time_{environment.scheduler.get_time()} {}
 
   /// `poller` gets a step whenever `side` has an event, until that side closes.
   void attach_poller(TcpSide side, Poller& poller) { get_endpoint(side).poller = &poller; }
@@ -23,10 +25,17 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   /// Returns a prefix of the bytes that have arrived.
   ByteBuffer read_bytes(TcpSide side);
   bool has_unread_input(TcpSide side) { return get_endpoint(side).arrived_size > 0; }
+  bool has_input_in_flight(TcpSide side) {
+    return get_endpoint(side).input.size() > get_endpoint(side).arrived_size;
+  }
   /// Returns true once after a short write, when the window has space again.
   bool take_writable_event(TcpSide side);
   bool is_at_end_of_stream(TcpSide side);
   void close_side(TcpSide side);
+
+  [[nodiscard]] Duration get_connect_time() const { return connect_time_; }
+  /// Returns when the peer's close or a reset reached `side`, if it has.
+  std::optional<Duration> get_close_time(TcpSide side) { return get_endpoint(side).close_time; }
 
   /// Discards all bytes in flight and all later ones. Each side notices within `max_delay`.
   void reset_connection(Duration max_delay);
@@ -39,7 +48,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
     ByteBuffer input;  // Bytes that have arrived, then bytes in flight.
     std::size_t arrived_size = 0;
     Duration last_arrival_time{};
-    bool has_end_of_stream = false;
+    std::optional<Duration> close_time;
     bool is_write_blocked = false;
 
     void request_step() const {
@@ -56,6 +65,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void schedule_end_of_stream(Endpoint& receiver, Duration delay);
 
   Environment& environment_;
+  Duration connect_time_;
   std::array<Endpoint, 2> endpoints_;
   bool is_reset_ = false;
 };

@@ -19,12 +19,18 @@ class TcpListener final : public ConnectionTransport {
   void add_connection(const TcpConnectionPointer& connection);
   void deliver_events(ConnectionHandler& handler, ClockReading now);
   [[nodiscard]] std::vector<TcpConnectionPointer> list_connections() const;
+  [[nodiscard]] const TcpConnectionPointer& get_connection(ConnectionId connection_id) const {
+    return connections_.at(to_underlying(connection_id));
+  }
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
   bool has_pending_connections() override { return !backlog_.empty(); }
   bool has_unread_input(ConnectionId connection_id) override {
     return connections_.at(to_underlying(connection_id))->has_unread_input(TcpSide::kServer);
+  }
+  bool has_peer_closed(ConnectionId connection_id) override {
+    return get_connection(connection_id)->get_close_time(TcpSide::kServer).has_value();
   }
   void close(ConnectionId connection_id) override;
 

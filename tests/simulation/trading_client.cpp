@@ -98,6 +98,8 @@ void TradingClient::run_step() {
   }
   if (login_time_ && *login_time_ <= time) {
     login_time_.reset();
+    is_takeover_requested_ = true;
+    is_takeover_sent_ = false;
     session_.move_to_gateway(environment_.random.draw_below(gateways_.size()));
   }
   session_.on_poll(MonotonicTime{time});
@@ -142,9 +144,29 @@ ClientView& TradingClient::trace_event(const char* event, std::uint8_t account_i
 
 void TradingClient::connect(std::size_t gateway_index) {
   spdlog::debug("client {}: connecting to gateway {}", client_id_, gateway_index);
+  has_written_login_ = false;
   connection_ = std::make_shared<TcpConnection>(environment_);
   connection_->attach_poller(TcpSide::kClient, poller_);
   gateways_[gateway_index].add_connection(connection_);
+}
+
+std::size_t TradingClient::write(Bytes bytes) {
+  if (!std::exchange(has_written_login_, true)) {
+    check_login_request(bytes);
+  }
+  return connection_->write_bytes(TcpSide::kClient, bytes);
+}
+
+// Only a reconnect spares another client's accounts, so a failover must use nothing else.
+void TradingClient::check_login_request(Bytes bytes) {
+  const soup::LoginRequest request =
+      soup::decode_login_request(soup::PacketReader::consume_packet(bytes).value().payload).value();
+  const auto numbers = soup::decode_numbered_login(request);
+  is_takeover_sent_ =
+      numbers ? !numbers->is_reconnect : request.session_name == soup::kBlankSessionName;
+  environment_.checks.require(is_takeover_requested_ || !is_takeover_sent_, Check::kLogin,
+                              "client {} sent a takeover that its application did not request",
+                              client_id_);
 }
 
 void TradingClient::close() { std::exchange(connection_, nullptr)->close_side(TcpSide::kClient); }
@@ -214,6 +236,7 @@ void TradingClient::on_order_resolved(const OrderResolution& resolution) {
 
 void TradingClient::on_account_ready(std::uint8_t account_index, RecoveryOutcome outcome) {
   ClientView& view = trace_event("ready with outcome", account_index, {}, to_underlying(outcome));
+  is_takeover_requested_ &= !is_takeover_sent_;
   if (outcome != RecoveryOutcome::kNotFenced) {
     view.on_recovered(session_.get_grant(account_index).value().epoch);
   }

@@ -40,6 +40,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
   void run_step();
   void read_connection(MonotonicTime now);
   void schedule_login();
+  void check_login_request(Bytes bytes);
   ClientOrderId allocate_client_order_id();
   void record_request(const char* type, std::uint8_t account_index, SubmitResult<OrderId> result,
                       const ClientOrderId& client_order_id);
@@ -48,9 +49,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
                           std::uint64_t value = 0);
 
   void connect(std::size_t gateway_index) override;
-  std::size_t write(Bytes bytes) override {
-    return connection_->write_bytes(TcpSide::kClient, bytes);
-  }
+  std::size_t write(Bytes bytes) override;
   void close() override;
 
   void on_accepted(const ouch::Accepted& report) override;
@@ -71,6 +70,9 @@ class TradingClient final : private ClientTransport, private ClientListener {
   std::uint32_t client_id_;
   bool has_cancel_on_disconnect_;
   bool should_hold_accounts_ = false;
+  bool is_takeover_requested_ = false;  // And no session has resulted yet.
+  bool has_written_login_ = false;      // On this connection.
+  bool is_takeover_sent_ = false;       // That login is the requested takeover.
   std::optional<Duration> login_time_;
   std::uint32_t order_count_ = 0;
   std::vector<ClientView> views_;
