@@ -20,7 +20,10 @@ constexpr std::size_t kOrderSize = 40;
 struct CommandCounter final : Application, StateMachine {
   CommandCounter() : StateMachine{static_cast<Application&>(*this)} {}
 
-  void apply_command(Command /*command*/, EntryTime /*time*/) override { ++count; }
+  Result<> apply_command(Command /*command*/, EntryTime /*time*/) override {
+    ++count;
+    return {};
+  }
   bool can_leader_defer_apply() const override { return true; }
   void save_state(CheckpointWriter& /*checkpoint*/) const override {}
   void load_state(Bytes /*checkpoint*/) override {}

@@ -5,6 +5,7 @@
 #include "config/reference_csv.h"
 #include "core/decimal.h"
 #include "core/node_id.h"
+#include "wire/event_definitions.h"
 
 namespace kestrel {
 namespace {
@@ -50,45 +51,28 @@ Json describe_binding(const AccountBinding& binding) {
           {"account_id", binding.account_id}};
 }
 
+/// Has a function for each type of body.
+struct BodyDescriber {
+  Json operator()(NoBody /*body*/) const { return Json::object(); }
+  Json operator()(FilledReset /*body*/) const { return Json::object(); }
+  Json operator()(const TradeReport& body) const { return describe_report(body); }
+  Json operator()(const EpochChange& /*body*/) const { return describe_epoch_change(event); }
+  Json operator()(const Transfer& /*body*/) const { return describe_transfer(event); }
+  Json operator()(const AccountLimits& body) const { return describe_limits(body); }
+  Json operator()(SymbolRestriction body) const { return describe_restriction(body); }
+  Json operator()(MassCancelOrder body) const { return describe_mass_cancel(body); }
+  Json operator()(const Username& body) const { return {{"username", trim_text(body)}}; }
+  Json operator()(const Instrument& body) const { return describe_instrument(body); }
+  Json operator()(const Credential& body) const { return describe_credential(body); }
+  Json operator()(const AccountBinding& body) const { return describe_binding(body); }
+  Json operator()(MarketState body) const { return describe_market(body); }
+
+  const StreamEvent& event;
+};
+
 /// Returns the type's name and the body's fields.
 std::pair<const char*, Json> describe_body(const StreamEvent& event) {
-  switch (event.type) {
-    case EventType::kTradeReport:
-      return {"trade_report", describe_report(event.get_body<TradeReport>())};
-    case EventType::kEpochGranted:
-      return {"epoch_granted", describe_epoch_change(event)};
-    case EventType::kAccountCreated:
-      return {"account_created", describe_transfer(event)};
-    case EventType::kDeposit:
-      return {"deposit", describe_transfer(event)};
-    case EventType::kWithdrawal:
-      return {"withdrawal", describe_transfer(event)};
-    case EventType::kLimitsChanged:
-      return {"limits_changed", describe_limits(event.get_body<AccountLimits>())};
-    case EventType::kSymbolRestricted:
-      return {"symbol_restricted", describe_restriction(event.get_body<SymbolRestriction>())};
-    case EventType::kAccountKilled:
-      return {"account_killed", describe_epoch_change(event)};
-    case EventType::kAccountReinstated:
-      return {"account_reinstated", Json::object()};
-    case EventType::kMassCancelOrdered:
-      return {"mass_cancel_ordered", describe_mass_cancel(event.get_body<MassCancelOrder>())};
-    case EventType::kFilledReset:
-      return {"filled_reset", Json::object()};
-    case EventType::kKillConfirmed:
-      return {"kill_confirmed", Json::object()};
-    case EventType::kLoginDisabled:
-      return {"login_disabled", {{"username", trim_text(event.get_body<Username>())}}};
-    case EventType::kInstrumentChanged:
-      return {"instrument_changed", describe_instrument(event.get_body<Instrument>())};
-    case EventType::kCredentialChanged:
-      return {"credential_changed", describe_credential(event.get_body<Credential>())};
-    case EventType::kAccountBound:
-      return {"account_bound", describe_binding(event.get_body<AccountBinding>())};
-    case EventType::kMarketChanged:
-      return {"market_changed", describe_market(event.get_body<MarketState>())};
-  }
-  return {"unknown", Json::object()};
+  return {get_event_traits(event.type).name, visit_event_body(event, BodyDescriber{event})};
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
 #include "core/node_id.h"
 #include "replication/state_machine.h"
+#include "wire/message_type.h"
 
 namespace kestrel {
 
@@ -19,8 +21,12 @@ enum class CommandType : std::uint8_t {
   kVerified,      // A view, whose leader knows that no peer group contradicts this history.
 };
 
+inline constexpr std::size_t kPeerRoleCount = to_underlying(Role::kAdmin) + 1;
+/// The messages that a group takes, indexed by the peer's role.
+using AcceptedMessages = std::array<const MessageSizes*, kPeerRoleCount>;
+
 /// The number of values that get_peer_index can return.
-inline constexpr std::size_t kPeerIndexCount = (to_underlying(Role::kAdmin) + 1) * kMaxGatewayCount;
+inline constexpr std::size_t kPeerIndexCount = kPeerRoleCount * kMaxGatewayCount;
 inline constexpr int kPeerIndexBitCount = 11;
 static_assert(kMaxGatewayCount == 256 && kPeerIndexCount <= 1 << kPeerIndexBitCount,
               "stored tags depend on these");

@@ -1,9 +1,12 @@
 #include "channel/channel_receiver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <span>
+#include <utility>
 
 #include "replication/replica.h"
-#include "wire/message_type.h"
+#include "wire/message_routes.h"
 
 namespace kestrel {
 namespace {
@@ -13,16 +16,24 @@ constexpr std::uint64_t kAcksPerWindow = 16;  // Twice for each window that loss
 }  // namespace
 
 ChannelReceiver::ChannelReceiver(const NodeContext& context, SegmentRouter& router,
-                                 const ChannelState& state)
+                                 const ChannelState& state, const MessageSizes& accepted_sizes)
     : router_{router},
       state_{state},
+      accepted_sizes_{accepted_sizes},
+      unknown_count_{add_unknown_counter(context.metrics)},
       max_messages_size_{Replica::get_max_command_size(context.config)},
       max_unacked_count_{context.config.channel.window_bytes / kNominalMessageSize /
                          kAcksPerWindow} {
   restart_session();
 }
 
+Metric& ChannelReceiver::add_unknown_counter(Metrics& metrics) {
+  return metrics.add_counter("channel_unknown_messages_total",
+                             "Segments dropped for a message that this node does not accept");
+}
+
 void ChannelReceiver::restart_session() {
+  has_logged_unknown_message_ = false;
   accepted_count_ = state_.received_count;
   acked_count_ = state_.received_count;
   ack_deadline_ = MonotonicTime::max();
@@ -49,7 +60,7 @@ void ChannelReceiver::send_ack(const Ack& ack) {
   ack_deadline_ = MonotonicTime::max();
 }
 
-std::optional<MessageBatch> ChannelReceiver::decode_batch(Bytes segment) const {
+std::optional<MessageBatch> ChannelReceiver::decode_batch(Bytes segment, NodeId sender) {
   const auto header = load_value<DataHeader>(segment);
   const Bytes body = segment.subspan(sizeof(header));
   const std::size_t marks_size = header.mark_count * sizeof(TimeMark);
@@ -65,13 +76,23 @@ std::optional<MessageBatch> ChannelReceiver::decode_batch(Bytes segment) const {
                      .previous_count = accepted_count_ + distance,
                      .last_count = accepted_count_ + distance};
   for (Bytes remainder = batch.messages; !remainder.empty();) {
-    const std::size_t size = consume_message(remainder).size();
+    const std::size_t size = consume_known_message(remainder, accepted_sizes_).size();
     if (size == 0) [[unlikely]] {
+      report_unknown_message(remainder, sender);
       return std::nullopt;
     }
     batch.duplicate_size += ++batch.last_count <= accepted_count_ ? size : 0;
   }
   return batch.last_count > accepted_count_ ? std::optional{batch} : std::nullopt;
+}
+
+[[gnu::cold]] void ChannelReceiver::report_unknown_message(Bytes messages, NodeId sender) {
+  unknown_count_.add();
+  if (!std::exchange(has_logged_unknown_message_, true)) {
+    spdlog::error(
+        "{} sent {}, which this release does not accept; its later messages wait behind it",
+        format_node_name(sender), describe_unknown_message(messages));
+  }
 }
 
 void ChannelReceiver::send_ack_on_path(Path path, Ack ack, Bytes gaps) {

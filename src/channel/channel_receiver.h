@@ -7,6 +7,7 @@
 #include "channel/channel_state.h"
 #include "channel/segment_router.h"
 #include "replication/reorder_buffer.h"
+#include "wire/message_type.h"
 
 namespace kestrel {
 
@@ -32,8 +33,12 @@ struct MessageBatch {
 /// follow a gap, and requests only the gap. A client has one, and a leader has one for each peer.
 class ChannelReceiver {
  public:
-  /// Continues after the messages that `state` has received.
-  ChannelReceiver(const NodeContext& context, SegmentRouter& router, const ChannelState& state);
+  /// Continues after the messages that `state` has received. It drops a segment that has a message
+  /// outside `accepted_sizes`, so that a leader commits nothing on which its replicas would stop.
+  ChannelReceiver(const NodeContext& context, SegmentRouter& router, const ChannelState& state,
+                  const MessageSizes& accepted_sizes = kMessageSizes);
+
+  [[nodiscard]] static Metric& add_unknown_counter(Metrics& metrics);
 
   /// Call when the session of the state has changed.
   void restart_session();
@@ -41,7 +46,7 @@ class ChannelReceiver {
   /// Calls `accept` with a MessageBatch if `segment` has the next messages. Keeps the segment if
   /// it is early, or if `accept` returns false.
   void on_data(const Segment& segment, auto accept) {
-    if (const auto batch = decode_batch(segment.bytes)) [[likely]] {
+    if (const auto batch = decode_batch(segment.bytes, segment.path.sender)) [[likely]] {
       path_ = segment.path;
       offer_batch(*batch, segment.bytes, accept);
     }
@@ -54,7 +59,7 @@ class ChannelReceiver {
     }
     const auto bytes = reorder_buffer_.take_ready_message(accepted_count_);
     has_kept_segments_ = bytes || accepted_count_ < last_kept_count_;
-    const auto batch = bytes ? decode_batch(*bytes) : std::nullopt;
+    const auto batch = bytes ? decode_batch(*bytes, path_.sender) : std::nullopt;
     return batch ? offer_batch(*batch, *bytes, accept) : bytes.has_value();
   }
 
@@ -84,7 +89,8 @@ class ChannelReceiver {
 
  private:
   /// Returns std::nullopt if the segment is malformed, a duplicate or of another session.
-  [[nodiscard]] std::optional<MessageBatch> decode_batch(Bytes segment) const;
+  [[nodiscard]] std::optional<MessageBatch> decode_batch(Bytes segment, NodeId sender);
+  void report_unknown_message(Bytes messages, NodeId sender);
 
   bool offer_batch(const MessageBatch& batch, Bytes segment, auto accept) {
     if (batch.previous_count <= accepted_count_ && accept(batch)) [[likely]] {
@@ -102,6 +108,8 @@ class ChannelReceiver {
 
   SegmentRouter& router_;
   const ChannelState& state_;
+  const MessageSizes& accepted_sizes_;
+  Metric& unknown_count_;
   std::size_t max_messages_size_;
   std::uint64_t max_unacked_count_;
   Path path_;
@@ -109,6 +117,7 @@ class ChannelReceiver {
   std::uint64_t acked_count_ = 0;
   std::uint64_t last_kept_count_ = 0;
   bool has_kept_segments_ = false;
+  bool has_logged_unknown_message_ = false;  // In this session.
   MonotonicTime ack_deadline_ = MonotonicTime::max();
   replication::ReorderBuffer reorder_buffer_;
 };

@@ -52,7 +52,8 @@ class GroupInput {
   struct Peer {
     Peer(HostContext& host, NodeId node_id)
         : channel{host.channels.get_channel(node_id)},
-          receiver{host.node, host.router, channel.state},
+          receiver{host.node, host.router, channel.state,
+                   *host.accepted_messages[to_underlying(node_id.role)]},
           session{channel.state.session} {}
 
     void on_contact() {

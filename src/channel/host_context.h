@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "channel/channel_command.h"
+#include "channel/channel_receiver.h"
 #include "channel/channel_sender.h"
 #include "channel/channel_table.h"
 #include "channel/segment_router.h"
@@ -15,6 +17,7 @@ struct HostContext {
   NodeContext node;
   ChannelTable& channels;
   Replica& replica;
+  const AcceptedMessages& accepted_messages;
   SegmentRouter router{node};
   /// Of the newest applied entry that a peer can depend on. Confirmations do not count, or two
   /// idle groups would log each other's positions without end.
@@ -26,6 +29,7 @@ struct HostContext {
   Metric& closed_count = node.metrics.add_counter(
       "channel_sessions_closed_total", "Channel sessions ended by a restart or a timeout");
   Metric& resent_count = ChannelSender::add_resent_counter(node.metrics);
+  Metric& unknown_count = ChannelReceiver::add_unknown_counter(node.metrics);
 
   /// Returns the position to present on `channel`. A client gets none of a log that the peer groups
   /// have not checked, because it would hold that against the real log.

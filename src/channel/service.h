@@ -7,6 +7,7 @@
 #include "core/node_id.h"
 #include "core/time.h"
 #include "replication/state_machine.h"
+#include "wire/message_routes.h"
 
 namespace kestrel {
 
@@ -14,7 +15,12 @@ namespace kestrel {
 /// once, and answers through a ChannelTable, so nothing leaves a group before it is committed.
 class Service : public Application {
  public:
-  /// `messages` holds whole messages; read them with consume_message.
+  /// Returns the messages that a group of the role `receiver` takes from `sender`.
+  [[nodiscard]] virtual const MessageSizes& get_accepted_sizes(Role sender, Role receiver) const {
+    return get_input_sizes(sender, receiver);
+  }
+
+  /// `messages` holds whole messages of get_accepted_sizes; read them with consume_message.
   virtual void on_messages(NodeId peer, Bytes messages, EntryTime time) = 0;
 
   /// Pure, so that a class that wraps a service cannot omit it.

@@ -8,7 +8,7 @@ ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& c
                          Service& service)
     : ServiceMachine{context, channels, service},
       replica_{context, disk, *this},
-      host_{context, channels, replica_},
+      host_{context, channels, replica_, get_accepted_messages()},
       commit_timer_{context.metrics, OrderStage::kCommit} {}
 
 void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -53,7 +53,7 @@ MonotonicTime ServiceHost::get_next_deadline(MonotonicTime /*now*/) const {
                    output_ ? output_->get_deadline() : MonotonicTime::max()});
 }
 
-void ServiceHost::apply_command(Command command, EntryTime time) {
+Result<> ServiceHost::apply_command(Command command, EntryTime time) {
   entry_time_ = time;
   if (get_command_type(command.tag) != CommandType::kConfirmation) {
     host_.position = replica_.get_history_position();
@@ -61,7 +61,7 @@ void ServiceHost::apply_command(Command command, EntryTime time) {
   if (output_ && get_command_type(command.tag) == CommandType::kMessages) {
     commit_timer_.add_item(time.wall, command.body.size());
   }
-  ServiceMachine::apply_command(command, time);
+  return ServiceMachine::apply_command(command, time);
 }
 
 void ServiceHost::on_history_started(HistoryId id) {

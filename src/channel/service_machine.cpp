@@ -11,12 +11,31 @@
 namespace kestrel {
 namespace {
 
-std::uint64_t count_messages(Bytes messages) {
-  std::uint64_t count = 0;
-  while (!consume_message(messages).empty()) {
-    ++count;
+/// Returns whether this build knows a command of `type` with a body of `size` bytes.
+bool is_known_command(CommandType type, std::size_t size) {
+  switch (type) {
+    case CommandType::kMessages:
+      return true;
+    case CommandType::kConfirmation:
+      return size == sizeof(Confirmation);
+    case CommandType::kOpen:
+    case CommandType::kVerified:
+      return size == sizeof(std::uint64_t);
+    case CommandType::kClose:
+    case CommandType::kPeerSilent:
+      return size == 0;
   }
-  return count;
+  return false;
+}
+
+[[gnu::cold]] Result<> refuse_command(Command command) {
+  return make_error("its tag {:#06x} with {} bytes is no known command", command.tag,
+                    command.body.size());
+}
+
+[[gnu::cold]] Result<> refuse_messages(NodeId peer, Bytes messages) {
+  return make_error("it has {} from {} {}, which this release does not accept",
+                    describe_unknown_message(messages), get_role_name(peer.role), peer.index);
 }
 
 /// Each end upgrades by itself, so only the peer's first confirmation tells which of the messages
@@ -53,31 +72,59 @@ Result<> confirm_messages(ChannelState& state, const Confirmation& confirmation)
 
 }  // namespace
 
-void ServiceMachine::apply_command(Command command, EntryTime time) {
+ServiceMachine::ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service)
+    : StateMachine{service}, context_{context}, channels_{channels}, service_{service} {
+  for (std::size_t role = 0; role < kPeerRoleCount; ++role) {
+    accepted_messages_[role] =
+        &service.get_accepted_sizes(static_cast<Role>(role), context.node_id.role);
+  }
+}
+
+Result<> ServiceMachine::apply_command(Command command, EntryTime time) {
   const NodeId peer = get_command_peer(command.tag);
-  KESTREL_ASSERT(is_valid_peer(peer), "tag {} has no peer", command.tag);
+  const CommandType type = get_command_type(command.tag);
+  if (!is_valid_peer(peer) || (type != CommandType::kMessages &&
+                               !is_known_command(type, command.body.size()))) [[unlikely]] {
+    return refuse_command(command);
+  }
   Channel& channel = channels_.get_channel(peer);
   channels_.mark_dirty(channel);
   if (command.rule_version >= RuleVersion::kEntryStamps && context_.node_id.role == Role::kEngine) {
     channels_.start_stamped_command(time.wall);
   }
-  switch (get_command_type(command.tag)) {
+  switch (type) {
     [[likely]] case CommandType::kMessages:
-      channel.state.received_count += count_messages(command.body);
-      return service_.on_messages(peer, command.body, time);
+      return apply_messages(channel, command.body, time);
     case CommandType::kConfirmation:
-      return apply_confirmation(channel, load_value<Confirmation>(command.body));
+      apply_confirmation(channel, load_value<Confirmation>(command.body));
+      break;
     case CommandType::kOpen:
-      return change_session(channel, load_value<std::uint64_t>(command.body));
+      change_session(channel, load_value<std::uint64_t>(command.body));
+      break;
     case CommandType::kClose:
-      return change_session(channel, 0);
+      change_session(channel, 0);
+      break;
     case CommandType::kPeerSilent:
-      return service_.on_peer_silent(peer);
+      service_.on_peer_silent(peer);
+      break;
     case CommandType::kVerified:
       verified_view_ = load_value<std::uint64_t>(command.body);
-      return;
+      break;
   }
-  KESTREL_ASSERT(false, "tag {} has no command type", command.tag);
+  return {};
+}
+
+inline Result<> ServiceMachine::apply_messages(Channel& channel, Bytes messages, EntryTime time) {
+  const MessageSizes& sizes = *accepted_messages_[to_underlying(channel.peer.role)];
+  std::uint64_t count = 0;
+  for (Bytes remainder = messages; !remainder.empty(); ++count) {
+    if (consume_known_message(remainder, sizes).empty()) [[unlikely]] {
+      return refuse_messages(channel.peer, remainder);
+    }
+  }
+  channel.state.received_count += count;
+  service_.on_messages(channel.peer, messages, time);
+  return {};
 }
 
 void ServiceMachine::prefetch_commands(std::span<const Command> commands) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "channel/channel_command.h"
 #include "channel/channel_table.h"
 #include "channel/service.h"
 #include "core/node_context.h"
@@ -15,10 +16,9 @@ namespace kestrel {
 /// replay a stored log into it.
 class ServiceMachine : public StateMachine {
  public:
-  ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service)
-      : StateMachine{service}, context_{context}, channels_{channels}, service_{service} {}
+  ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service);
 
-  void apply_command(Command command, EntryTime time) override;
+  Result<> apply_command(Command command, EntryTime time) override;
   void prefetch_commands(std::span<const Command> commands) override;
   void on_history_started(HistoryId id) override;
   void save_state(CheckpointWriter& checkpoint) const override;
@@ -33,6 +33,7 @@ class ServiceMachine : public StateMachine {
   [[nodiscard]] std::uint64_t get_verified_view() const { return verified_view_; }
 
  protected:
+  [[nodiscard]] const AcceptedMessages& get_accepted_messages() const { return accepted_messages_; }
   /// Receives the reason why a logged confirmation contradicts this group's history.
   virtual void on_divergence(const std::string& /*reason*/) {}
   [[nodiscard]] virtual bool has_history_position(HistoryPosition /*position*/) const {
@@ -40,6 +41,7 @@ class ServiceMachine : public StateMachine {
   }
 
  private:
+  Result<> apply_messages(Channel& channel, Bytes messages, EntryTime time);
   void apply_confirmation(Channel& channel, const Confirmation& confirmation);
   void change_session(Channel& channel, std::uint64_t nonce);
   V1State& get_v1_state();
@@ -47,6 +49,7 @@ class ServiceMachine : public StateMachine {
   NodeContext context_;
   ChannelTable& channels_;
   Service& service_;
+  AcceptedMessages accepted_messages_{};
   std::uint64_t verified_view_ = 0;
   std::unique_ptr<V1State> v1_state_;  // Until the upgrade.
 };

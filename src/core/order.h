@@ -20,7 +20,8 @@ enum class CancelReason : char {
   kSupervisory = 'S',  // Kill switch or a risk desk's mass cancel.
   kSystem = 'Z',       // Cancel-on-disconnect or an invalid replace.
   kSelfTrade = 'Q',
-  kReservePrice = 'K',  // It would execute above its reserve price or outside the price band.
+  kReservePrice = 'K',  // It would execute above its reserve price.
+  kPriceBand = 'D',     // A new band lies below a buy or above a sell.
 };
 
 enum class RejectReason : std::uint16_t {

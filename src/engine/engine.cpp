@@ -63,7 +63,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
 void Engine::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   steps_.start_slice();
   command_time_ = time;
-  if (peer.role == Role::kGateway) [[likely]] {
+  if (peer.role == Role::kGateway && !messages.empty()) [[likely]] {
     messages = apply_requests(GatewayId{peer.index}, messages);
   }
   if (!messages.empty() || steps_.has_added_steps()) [[unlikely]] {
@@ -167,9 +167,7 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
       prefetch_requests({&messages, 1}, accounts_, orders_);
     }
     const Bytes message = consume_message(messages);
-    if (message.empty()) [[unlikely]] {
-      return {};
-    }
+    KESTREL_ASSERT(!message.empty(), "gateway {} sent no whole message", gateway_id);
     on_gateway_message(gateway_id, message);
   } while (!messages.empty() && !steps_.has_added_steps() && steps_.try_spend_unit());
   return messages;
@@ -177,17 +175,14 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
 
 Bytes Engine::apply_next_command(Bytes messages) {
   const Bytes message = consume_message(messages);
-  if (message.empty()) {
-    return {};
-  }
-  if (get_message_type(message) == MessageType::kEngineCommand) {
-    on_command(load_value<EngineCommand>(message).event);
-  }
+  const bool is_known = SequencerToEngine::visit_message(
+      message, [&](const EngineCommand& command) { on_command(command.event); });
+  KESTREL_ASSERT(is_known, "a peer sent message type {}", get_message_type(message));
   return messages;
 }
 
 [[gnu::noinline]] void Engine::defer_messages(NodeId peer, Bytes messages) {
-  if (messages.empty() || (peer.role != Role::kGateway && peer.role != Role::kSequencer)) {
+  if (messages.empty()) {
     return;
   }
   deferred_buffer_.assign(messages.begin(), messages.end());
@@ -249,38 +244,38 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
 }
 
 [[gnu::noinline]] void Engine::on_rare_message(GatewayId gateway_id, Bytes message) {
-  const MessageType type = get_message_type(message);
-  if (type == MessageType::kStamp) {
-    stamps_.set_stamp(gateway_id, load_value<Stamp>(message));
-  } else if (type == MessageType::kModifyRequest) {
-    admit_request(gateway_id, load_value<ModifyRequest>(message));
-  } else if (type == MessageType::kMassCancelRequest) {
-    admit_request(gateway_id, load_value<MassCancelRequest>(message));
-  } else if (type == MessageType::kFenceRequest) {
-    on_fence(gateway_id, load_value<FenceRequest>(message));
-  } else if (type == MessageType::kRateLimitUpdate) {
-    on_rate_limit_update(gateway_id, load_value<RateLimitUpdate>(message));
-  } else if (type == MessageType::kDayRequest) {
-    channels_.send_message(make_gateway_node(gateway_id),
-                           DayReply{.day_number = market_.get_day_number()});
-  } else if (type == MessageType::kOrderIdRequest) {
-    const auto request = load_value<OrderIdRequest>(message);
-    OrderIdReply reply{.tag = request.tag, .day_number = market_.get_day_number()};
-    if (const AccountIndex index = accounts_.find_index(request.account_id);
-        index != kNoAccountIndex) {
-      reply.epoch = accounts_.read_control(index).epoch;
-      reply.highest_order_id = accounts_.read_account(index).highest_order_id;
-    }
-    channels_.send_message(make_gateway_node(gateway_id), reply);
-  } else if (type == MessageType::kCredentialRequest) {
-    const Sequence sequence = load_value<CredentialRequest>(message).sequence;
-    channels_.send_message(
-        make_gateway_node(gateway_id),
-        CredentialReply{.changed_classes = credentials_.select_changed_classes(sequence)});
-  }
+  const bool is_known = GatewayToEngine::visit_message(
+      message, [&](const auto& fields) { on_message(gateway_id, fields); });
+  KESTREL_ASSERT(is_known, "gateway {} sent message type {}", gateway_id,
+                 get_message_type(message));
 }
 
-void Engine::on_rate_limit_update(GatewayId gateway_id, const RateLimitUpdate& update) {
+void Engine::on_message(GatewayId gateway_id, const Stamp& stamp) {
+  stamps_.set_stamp(gateway_id, stamp);
+}
+
+void Engine::on_message(GatewayId gateway_id, const DayRequest& /*request*/) {
+  channels_.send_message(make_gateway_node(gateway_id),
+                         DayReply{.day_number = market_.get_day_number()});
+}
+
+void Engine::on_message(GatewayId gateway_id, const OrderIdRequest& request) {
+  OrderIdReply reply{.tag = request.tag, .day_number = market_.get_day_number()};
+  if (const AccountIndex index = accounts_.find_index(request.account_id);
+      index != kNoAccountIndex) {
+    reply.epoch = accounts_.read_control(index).epoch;
+    reply.highest_order_id = accounts_.read_account(index).highest_order_id;
+  }
+  channels_.send_message(make_gateway_node(gateway_id), reply);
+}
+
+void Engine::on_message(GatewayId gateway_id, const CredentialRequest& request) {
+  channels_.send_message(
+      make_gateway_node(gateway_id),
+      CredentialReply{.changed_classes = credentials_.select_changed_classes(request.sequence)});
+}
+
+void Engine::on_message(GatewayId gateway_id, const RateLimitUpdate& update) {
   const AccountIndex index = get_account_index(update.account_id);
   if (is_from_owner({gateway_id, index, accounts_[index]}, update)) {
     AccountControl& control = accounts_.get_control(index);
@@ -289,7 +284,7 @@ void Engine::on_rate_limit_update(GatewayId gateway_id, const RateLimitUpdate& u
   }
 }
 
-void Engine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
+void Engine::on_message(GatewayId gateway_id, const FenceRequest& request) {
   const AccountIndex account_index = get_account_index(request.account_id);
   // An epoch is granted once and a channel delivers once, so a valid fence is strictly higher. A
   // kill also arrives from the sequencer, and from each gateway at which the account logs in.
@@ -457,26 +452,49 @@ inline bool Engine::is_id_available(const Origin& origin, OrderId order_id) cons
   return std::nullopt;
 }
 
-void Engine::on_command(const StreamEvent& event) {
-  if (event.type == EventType::kInstrumentChanged) {
-    const auto instrument = event.get_body<Instrument>();
-    if (instrument.tick_size != Price{}) {
-      set_instrument(instrument);
-      canceler_.cancel_outside_band(instrument);
-    }
-  } else if (event.type == EventType::kMarketChanged) {
-    set_market(event.get_body<MarketState>(), event.sequence);
-  } else if (event.type == EventType::kAccountKilled) {
-    fences_.kill_account(get_account_index(event.account_id), event.get_body<EpochChange>().epoch);
-  } else if (event.type == EventType::kMassCancelOrdered) {
-    canceler_.cancel_orders(get_account_index(event.account_id),
-                            {event.get_body<MassCancelOrder>().instrument_id},
-                            CancelReason::kSupervisory);
-  } else if (event.type == EventType::kCredentialChanged) {
-    credentials_.add_event(event);
-  } else if (event.account_id != kNoAccount) {
-    stamps_.on_control(accounts_.get_control(get_account_index(event.account_id)), event.sequence);
+void Engine::apply_event(const StreamEvent& event) {
+  switch (event.type) {
+    case EventType::kInstrumentChanged:
+      if (const auto instrument = event.get_body<Instrument>(); instrument.tick_size != Price{}) {
+        set_instrument(instrument);
+        canceler_.cancel_outside_band(instrument, rule_version_ >= RuleVersion::kRelease040
+                                                      ? CancelReason::kPriceBand
+                                                      : CancelReason::kReservePrice);
+      }
+      return;
+    case EventType::kMarketChanged:
+      return set_market(event.get_body<MarketState>(), event.sequence);
+    case EventType::kAccountKilled:
+      return fences_.kill_account(get_account_index(event.account_id),
+                                  event.get_body<EpochChange>().epoch);
+    case EventType::kMassCancelOrdered:
+      return canceler_.cancel_orders(get_account_index(event.account_id),
+                                     {event.get_body<MassCancelOrder>().instrument_id},
+                                     CancelReason::kSupervisory);
+    case EventType::kCredentialChanged:
+      return credentials_.add_event(event);
+    case EventType::kLimitsChanged:
+    case EventType::kSymbolRestricted:
+    case EventType::kLoginDisabled:
+      return stamps_.on_control(accounts_.get_control(get_account_index(event.account_id)),
+                                event.sequence);
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kAccountCreated:
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+    case EventType::kAccountReinstated:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kAccountBound:
+      break;
   }
+  KESTREL_ASSERT(false, "event {} has type {}, which has no EngineRouting", event.sequence,
+                 event.type);
+}
+
+void Engine::on_command(const StreamEvent& event) {
+  apply_event(event);
   // A command without a sequence only repeats reference data, after an upgrade.
   if (event.sequence != Sequence{}) {
     steps_.add_action([this, sequence = event.sequence] {

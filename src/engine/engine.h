@@ -67,8 +67,14 @@ class Engine final : public Service {
 
   void on_gateway_message(GatewayId gateway_id, Bytes message);
   void on_rare_message(GatewayId gateway_id, Bytes message);
-  void on_fence(GatewayId gateway_id, const FenceRequest& request);
-  void on_rate_limit_update(GatewayId gateway_id, const RateLimitUpdate& update);
+  // One for each of GatewayToEngine. The first takes the order requests.
+  void on_message(GatewayId gateway_id, const auto& request) { admit_request(gateway_id, request); }
+  void on_message(GatewayId gateway_id, const Stamp& stamp);
+  void on_message(GatewayId gateway_id, const FenceRequest& request);
+  void on_message(GatewayId gateway_id, const RateLimitUpdate& update);
+  void on_message(GatewayId gateway_id, const DayRequest& request);
+  void on_message(GatewayId gateway_id, const OrderIdRequest& request);
+  void on_message(GatewayId gateway_id, const CredentialRequest& request);
   void admit_request(GatewayId gateway_id, const auto& request);
   [[nodiscard]] bool is_from_owner(const Origin& origin, const auto& request) const;
 
@@ -84,6 +90,7 @@ class Engine final : public Service {
   [[nodiscard]] bool is_id_available(const Origin& origin, OrderId order_id) const;
 
   void on_command(const StreamEvent& event);
+  void apply_event(const StreamEvent& event);
   void set_instrument(const Instrument& instrument);
   void set_market(const MarketState& market, Sequence sequence);
   void start_day(Sequence sequence);

@@ -44,9 +44,9 @@ void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected
       });
 }
 
-void MassCanceler::cancel_outside_band(const Instrument& instrument) {
+void MassCanceler::cancel_outside_band(const Instrument& instrument, CancelReason reason) {
   for (const bool is_bid : {true, false}) {
-    steps_.add_step([this, instrument, is_bid] {
+    steps_.add_step([this, instrument, is_bid, reason] {
       const OrderIndex index =
           orders_.get_levels().find_best_order(PriceLevels::get_book_index(instrument.id, is_bid));
       const Price price = orders_.read_order(index).price;
@@ -55,7 +55,7 @@ void MassCanceler::cancel_outside_band(const Instrument& instrument) {
       if (index == kNoOrder || !is_outside) {
         return true;
       }
-      cancel_order(index, CancelReason::kReservePrice);
+      cancel_order(index, reason);
       return false;
     });
   }

@@ -26,7 +26,7 @@ class MassCanceler {
   void cancel_accounts(std::function<bool(AccountIndex)> is_selected, CancelReason reason);
   /// Cancels the buys above the band and the sells below it. No other order can trade outside it,
   /// because a taker's limit is within it.
-  void cancel_outside_band(const Instrument& instrument);
+  void cancel_outside_band(const Instrument& instrument, CancelReason reason);
 
   void on_side_changed(const Order& order);
   /// Call when the order table is replaced.

@@ -183,6 +183,8 @@ const char* get_cancel_reason_name(CancelReason reason) {
       return "self_trade";
     case CancelReason::kReservePrice:
       return "reserve_price";
+    case CancelReason::kPriceBand:
+      return "price_band";
   }
   return "unknown";
 }

@@ -25,9 +25,9 @@ class TradeRecorder final : public ServiceMachine {
         received_count_{received_count} {}
 
   /// A confirmation discards messages, so they are collected before each command.
-  void apply_command(Command command, EntryTime time) override {
+  Result<> apply_command(Command command, EntryTime time) override {
     collect_trades();
-    ServiceMachine::apply_command(command, time);
+    return ServiceMachine::apply_command(command, time);
   }
 
   [[nodiscard]] std::vector<Trade> take_trades() {

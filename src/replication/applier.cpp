@@ -119,14 +119,22 @@ void Applier::apply_entry(const StoredEntry& entry) {
     return;
   }
   iterator_.advance(entry);
-  state_machine_.apply_command(get_cursor().get_command(entry), get_cursor().get_time());
+  if (const Result<> result =
+          state_machine_.apply_command(get_cursor().get_command(entry), get_cursor().get_time());
+      !result) [[unlikely]] {
+    group_.failure = describe_unapplied_entry(get_cursor().index, result.error());
+  }
   is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();
 }
 
 void Applier::apply_control(const StoredEntry& entry) {
   const LogCursor previous = get_cursor();
   iterator_.advance(entry);
-  apply_control_entry(state_machine_, previous, get_cursor(), entry);
+  if (const Result<> result = apply_control_entry(state_machine_, previous, get_cursor(), entry);
+      !result) {
+    group_.failure = describe_unapplied_entry(get_cursor().index, result.error());
+    return;
+  }
   is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();
   if (!get_cursor().context.is_checkpoint) {
     return;

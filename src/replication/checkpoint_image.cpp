@@ -57,7 +57,10 @@ Bytes CheckpointImage::get_state() const {
 }
 
 Result<> CheckpointImage::check_support(const StateMachine& state_machine) const {
-  KESTREL_RETURN_IF_ERROR(check_rule_version(get_cursor()));
+  if (const Result<> result = check_rule_version(get_cursor()); !result) {
+    return make_error("checkpoint {} cannot be loaded: {}", get_cursor().index,
+                      result.error().message);
+  }
   return get_cursor().is_v1() ? Result<>{} : state_machine.check_state(get_state());
 }
 

@@ -100,21 +100,27 @@ LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry) {
 
 Result<> check_rule_version(const LogCursor& cursor) {
   if (cursor.context.rule_version > kCurrentRuleVersion) {
-    return make_error("log entry {} has rule version {}, but this release knows only up to {}",
-                      cursor.index, cursor.context.rule_version, kCurrentRuleVersion);
+    return make_error("its rule version is {}, but this release knows only up to {}",
+                      cursor.context.rule_version, kCurrentRuleVersion);
   }
   return {};
 }
 
-void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
-                         const LogCursor& cursor, const StoredEntry& entry) {
+Error describe_unapplied_entry(std::uint64_t index, const Error& cause) {
+  return {fmt::format("committed log entry {} cannot be applied: {}; run the release that wrote it",
+                      index, cause.message)};
+}
+
+Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
+                             const LogCursor& cursor, const StoredEntry& entry) {
   if (entry.header.tag == kV1Tag) {
     Bytes commands = decode_entry(cursor, entry).command.body;
     while (const auto command = consume_v1_command(commands)) {
       state_machine.apply_v1_command(*command, cursor.get_time().wall);
     }
-    return;
+    return {};
   }
+  KESTREL_RETURN_IF_ERROR(check_rule_version(cursor));
   state_machine.get_application().set_rule_version(cursor.context.rule_version);
   if (previous.is_v1()) {
     state_machine.upgrade_state();
@@ -129,6 +135,7 @@ void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
     }
     state_machine.on_history_started(cursor.context.history_id);
   }
+  return {};
 }
 
 std::optional<Bytes> consume_v1_command(Bytes& commands) {

@@ -154,9 +154,13 @@ struct LogEntry {
 /// Fails if the entry before `cursor` has rules that this build lacks.
 [[nodiscard]] Result<> check_rule_version(const LogCursor& cursor);
 
+/// Returns the message with which a replica or a tool stops at the entry `index`.
+[[nodiscard]] Error describe_unapplied_entry(std::uint64_t index, const Error& cause);
+
 /// Applies an entry that is not a command. `previous` and `cursor` are before and after it.
-void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
-                         const LogCursor& cursor, const StoredEntry& entry);
+/// Fails like check_rule_version.
+[[nodiscard]] Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
+                                           const LogCursor& cursor, const StoredEntry& entry);
 
 /// Removes the first command from `commands`. Returns std::nullopt if it holds no whole command.
 [[nodiscard]] std::optional<Bytes> consume_v1_command(Bytes& commands);

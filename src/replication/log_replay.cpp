@@ -13,16 +13,16 @@ namespace {
 
 using IndexPredicate = std::function<bool(std::uint64_t)>;
 
-void apply_entry(StateMachine& state_machine, const LogCursor& previous, const LogCursor& cursor,
-                 const StoredEntry& entry) {
-  if (entry.is_command()) {
-    state_machine.apply_command(cursor.get_command(entry), cursor.get_time());
-  } else {
-    apply_control_entry(state_machine, previous, cursor, entry);
-  }
+Result<> apply_entry(StateMachine& state_machine, const LogCursor& previous,
+                     const LogCursor& cursor, const StoredEntry& entry) {
+  const Result<> result =
+      entry.is_command() ? state_machine.apply_command(cursor.get_command(entry), cursor.get_time())
+                         : apply_control_entry(state_machine, previous, cursor, entry);
   while (state_machine.get_application().has_unfinished_command()) {
     state_machine.get_application().resume_command();
   }
+  return result.map_error(
+      [&](const Error& cause) { return describe_unapplied_entry(cursor.index, cause); });
 }
 
 /// Returns the end of the entries after `checkpoint`, and applies them if there is a state machine.
@@ -50,7 +50,7 @@ Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
         return end;
       }
       if (state_machine != nullptr) {
-        apply_entry(*state_machine, end, cursor, *entry);
+        KESTREL_RETURN_IF_ERROR(apply_entry(*state_machine, end, cursor, *entry));
       }
       end = cursor;
     }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sequencer/admin_validation.h"
+#include "wire/event_definitions.h"
 
 namespace kestrel {
 namespace {
@@ -11,8 +12,7 @@ using enum EventType;
 
 /// A control invalidates the approvals and withdrawal decisions that predate it.
 bool is_control(const StreamEvent& event) {
-  return event.type == kLimitsChanged || event.type == kSymbolRestricted ||
-         event.type == kLoginDisabled || is_market_open(event);
+  return get_event_traits(event.type).routing == EngineRouting::kControl || is_market_open(event);
 }
 
 }  // namespace
@@ -110,15 +110,17 @@ void AdminActions::disable_accounts(CompletedRequest& request, const Username& u
 }
 
 EngineMask AdminActions::select_engines(const StreamEvent& event) const {
-  if (event.type == kInstrumentChanged) {
-    return EngineMask{1} << to_underlying(event.get_body<Instrument>().engine_id);
+  switch (get_event_traits(event.type).routing) {
+    case EngineRouting::kNone:
+      return 0;
+    case EngineRouting::kInstrumentEngine:
+      return EngineMask{1} << to_underlying(event.get_body<Instrument>().engine_id);
+    case EngineRouting::kAllEngines:
+    case EngineRouting::kControl:
+      break;
   }
-  const bool is_market_change = event.type == kMarketChanged;
-  if (!is_market_change && !is_control(event) && event.type != kAccountKilled &&
-      event.type != kMassCancelOrdered && event.type != kCredentialChanged) {
-    return 0;
-  }
-  const MarketState market = is_market_change ? event.get_body<MarketState>() : state_.get_market();
+  const MarketState market =
+      event.type == kMarketChanged ? event.get_body<MarketState>() : state_.get_market();
   return ~EngineMask{0} >> (kMaxEngineCount - market.engine_count);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/event_definitions.h"
+
 namespace kestrel {
 namespace {
 
@@ -61,9 +63,18 @@ RequestStatus check_account_event(const StreamEvent& event, const ExchangeState&
     case EventType::kAccountKilled:
     case EventType::kAccountReinstated:
       return kOk;
-    default:
-      return kInvalidArgument;
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+    case EventType::kInstrumentChanged:
+    case EventType::kCredentialChanged:
+    case EventType::kAccountBound:
+    case EventType::kMarketChanged:
+      break;
   }
+  return kInvalidArgument;
 }
 
 AccountLimits merge_limits(AccountLimits limits, const AccountLimits& current, KeptFields kept) {
@@ -121,6 +132,9 @@ Instrument merge_instrument(Instrument existing, const Instrument& requested,
 
 RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
                                   const ExchangeState& state) {
+  if (change > InstrumentChange::kSetBands) {
+    return kInvalidArgument;
+  }
   auto instrument = event.get_body<Instrument>();
   const Instrument* existing = state.get_reference_data().find_instrument(instrument.symbol);
   if ((existing == nullptr) != (change == InstrumentChange::kAdd)) {
@@ -221,16 +235,22 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return complete_binding(event, state);
     case EventType::kMarketChanged:
       return complete_market_change(event, request, state);
-    default:
-      return kInvalidArgument;
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kAccountCreated:
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+    case EventType::kLimitsChanged:
+    case EventType::kSymbolRestricted:
+    case EventType::kAccountKilled:
+    case EventType::kAccountReinstated:
+    case EventType::kMassCancelOrdered:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+      break;
   }
-}
-
-// No request of these types depends on anything that a DryRun does not copy.
-bool is_batchable(EventType type) {
-  return type == EventType::kAccountCreated || type == EventType::kLimitsChanged ||
-         type == EventType::kInstrumentChanged || type == EventType::kCredentialChanged ||
-         type == EventType::kAccountBound;
+  return kInvalidArgument;
 }
 
 Genesis make_accountless_genesis(const ExchangeState& state) {
@@ -267,7 +287,7 @@ DryRun::DryRun(const ExchangeState& source)
       copy_{genesis_, [](EventSpan) {}} {}
 
 RequestStatus DryRun::try_request(const AdminRequest& request) {
-  if (!is_batchable(request.event.type)) {
+  if (get_event_traits(request.event.type).origin != EventOrigin::kAdminBatch) {
     return kInvalidArgument;
   }
   copy_.copy_subjects(source_, request.event);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/event_definitions.h"
+
 namespace kestrel {
 namespace {
 
@@ -22,6 +24,7 @@ void apply_restriction(AccountLedger& ledger, SymbolRestriction restriction) {
 }  // namespace
 
 void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
+  assert_event_scope(event, EventScope::kAccount);
   ledger.owner = event.owner;
   switch (event.type) {
     case EventType::kEpochGranted:
@@ -55,7 +58,13 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
       ledger.filled = {};
       ledger.carried_position = event.get_body<FilledReset>().carried_position;
       break;
-    default:
+    case EventType::kTradeReport:
+    case EventType::kMassCancelOrdered:
+    case EventType::kLoginDisabled:
+    case EventType::kInstrumentChanged:
+    case EventType::kCredentialChanged:
+    case EventType::kAccountBound:
+    case EventType::kMarketChanged:
       break;
   }
 }

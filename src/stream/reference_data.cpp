@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/event_definitions.h"
+
 namespace kestrel {
 
 ReferenceKey get_reference_key(const StreamEvent& event) {
@@ -14,9 +16,23 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
       const auto binding = event.get_body<AccountBinding>();
       return {event.type, binding.username, binding.user_ref_index};
     }
-    default:
-      return {event.type, {}, 0};
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kAccountCreated:
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+    case EventType::kLimitsChanged:
+    case EventType::kSymbolRestricted:
+    case EventType::kAccountKilled:
+    case EventType::kAccountReinstated:
+    case EventType::kMassCancelOrdered:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+    case EventType::kMarketChanged:
+      break;
   }
+  return {event.type, {}, 0};
 }
 
 ReferenceData::ReferenceData(const Genesis& genesis)
@@ -31,6 +47,7 @@ ReferenceData::ReferenceData(const Genesis& genesis)
 }
 
 void ReferenceData::apply_event(const StreamEvent& event) {
+  assert_event_scope(event, EventScope::kReference);
   switch (event.type) {
     case EventType::kInstrumentChanged:
       set_instrument(event.get_body<Instrument>());
@@ -43,10 +60,23 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kAccountBound:
       bind_account(event.get_body<AccountBinding>());
       break;
-    default:
-      KESTREL_ASSERT(event.type == EventType::kMarketChanged, "event {} has type {}",
-                     event.sequence, event.type);
+    case EventType::kMarketChanged:
       set_market_state(event.get_body<MarketState>());
+      break;
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kAccountCreated:
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+    case EventType::kLimitsChanged:
+    case EventType::kSymbolRestricted:
+    case EventType::kAccountKilled:
+    case EventType::kAccountReinstated:
+    case EventType::kMassCancelOrdered:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+      break;
   }
 }
 

@@ -9,7 +9,7 @@
 namespace kestrel {
 
 /// The first byte of each channel message. It determines the message's struct and size.
-/// These values are stored in replicated logs: add new ones at the end.
+/// These values are stored in replicated logs. Add a new one at the end, and to message_routes.h.
 enum class MessageType : std::uint8_t {
   // Gateway to engine.
   kEnterRequest = 1,
@@ -60,7 +60,10 @@ enum class MessageType : std::uint8_t {
   kRenewalRequest,
 };
 
-extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.
+/// Indexed by MessageType; 0 for a type that is not in the set.
+using MessageSizes = std::array<std::uint8_t, 256>;
+
+extern const MessageSizes kMessageSizes;  // Of every type.
 
 /// Returns the size of a message of `type`, or 0 if `type` is unknown.
 [[nodiscard]] inline std::size_t get_message_size(MessageType type) {
@@ -72,9 +75,11 @@ extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by Message
 }
 
 /// Removes the first message from `messages` and returns it. Returns an empty span if `messages`
-/// is empty or does not start with a whole message of a known type.
-[[nodiscard]] inline Bytes consume_message(Bytes& messages) {
-  const std::size_t size = messages.empty() ? 0 : get_message_size(get_message_type(messages));
+/// is empty or does not start with a whole message of a type in `sizes`.
+[[nodiscard]] inline Bytes consume_message(Bytes& messages,
+                                           const MessageSizes& sizes = kMessageSizes) {
+  const std::size_t size =
+      messages.empty() ? 0 : sizes[static_cast<std::uint8_t>(get_message_type(messages))];
   if (size > messages.size()) {
     return {};
   }

@@ -36,8 +36,7 @@ struct Trade {
   TradeParty taker;
 };
 
-/// Forwards kInstrumentChanged, kMarketChanged, kAccountKilled, kMassCancelOrdered or a control:
-/// kLimitsChanged, kSymbolRestricted or kLoginDisabled. No two commands share a sequence.
+/// Forwards an event that has an EngineRouting. No two commands share a sequence.
 struct EngineCommand {
   MessageType type = MessageType::kEngineCommand;
   std::array<std::uint8_t, 7> padding{};

@@ -11,27 +11,27 @@
 
 namespace kestrel {
 
-/// Each comment names the event's body.
+/// These values are stored. event_definitions.h defines each.
 enum class EventType : std::uint8_t {
   // Events of one account.
-  kTradeReport = 1,    // TradeReport
-  kEpochGranted,       // EpochChange
-  kAccountCreated,     // Transfer: the opening balance.
-  kDeposit,            // Transfer
-  kWithdrawal,         // Transfer
-  kLimitsChanged,      // AccountLimits
-  kSymbolRestricted,   // SymbolRestriction
-  kAccountKilled,      // EpochChange: the sequencer holds the epoch itself.
-  kAccountReinstated,  // None.
-  kMassCancelOrdered,  // MassCancelOrder
-  kFilledReset,        // FilledReset. Sets `filled` to zero for a new trading day.
-  kKillConfirmed,      // None. Every engine has applied the kill.
-  kLoginDisabled,  // Username. Follows the kCredentialChanged, for each of the login's accounts.
+  kTradeReport = 1,
+  kEpochGranted,
+  kAccountCreated,  // With the opening balance.
+  kDeposit,
+  kWithdrawal,
+  kLimitsChanged,
+  kSymbolRestricted,
+  kAccountKilled,  // The sequencer holds the epoch itself.
+  kAccountReinstated,
+  kMassCancelOrdered,
+  kFilledReset,    // Sets `filled` to zero for a new trading day.
+  kKillConfirmed,  // Every engine has applied the kill.
+  kLoginDisabled,  // Follows the kCredentialChanged, for each of the login's accounts.
   // Reference data: `account_id` is kNoAccount.
-  kInstrumentChanged = 64,  // Instrument
-  kCredentialChanged,       // Credential
-  kAccountBound,            // AccountBinding
-  kMarketChanged,           // MarketState; an open extends it to MarketOpen.
+  kInstrumentChanged = 64,
+  kCredentialChanged,
+  kAccountBound,
+  kMarketChanged,  // An open extends the body to MarketOpen.
 };
 
 struct TradeReport {

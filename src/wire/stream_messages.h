@@ -7,7 +7,7 @@
 #include "core/bytes.h"
 #include "core/node_id.h"
 #include "core/time.h"
-#include "wire/stream_event.h"
+#include "wire/event_definitions.h"
 
 // Datagrams that repair and replay the trade stream. Each is a header and an array. Every request
 // is idempotent, and its reply echoes `request_time` so that the requester can time the round trip.
@@ -284,10 +284,6 @@ template <WireValue Value>
 /// Decodes a RangeHeader and its events. Returns std::nullopt if the payload is malformed.
 [[nodiscard]] std::optional<RangeHeader> decode_range_packet(Bytes payload,
                                                              std::vector<StreamEvent>& events);
-
-[[nodiscard]] inline bool is_reference_event(const StreamEvent& event) {
-  return event.type >= EventType::kInstrumentChanged;
-}
 
 [[nodiscard]] inline bool is_transfer(const StreamEvent& event) {
   return event.type == EventType::kDeposit || event.type == EventType::kWithdrawal;

@@ -13,7 +13,7 @@ def test_new_band_cancels_an_order_that_would_trade_outside_it(start_exchange):
     outside_id = seller.enter_order(1, side="S", price=parse_price("94.99"))
     seller.enter_order(1, side="S", price=parse_price("95"))
     RiskDesk(cluster).apply_action("instrument set-bands", SYMBOLS[0], "95", "105")
-    seller.expect_report(Canceled, order_id=outside_id, reason="K")
+    seller.expect_report(Canceled, order_id=outside_id, reason="D")
     buyer.enter_order(1)
     buyer.expect_report(Executed, price=parse_price("95"))
 

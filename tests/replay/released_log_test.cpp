@@ -51,12 +51,12 @@ class OutputHasher final : public ServiceMachine {
       : ServiceMachine{context, channels, service}, context_{context}, channels_{channels} {}
 
   /// A command can discard messages, so those of the previous one are hashed first.
-  void apply_command(Command command, EntryTime time) override {
+  Result<> apply_command(Command command, EntryTime time) override {
     hash_new_messages();
     if (command_count_++ % kConversionInterval == 0) {
       expect_exact_conversion();
     }
-    ServiceMachine::apply_command(command, time);
+    return ServiceMachine::apply_command(command, time);
   }
 
   std::uint64_t hash_new_messages() {

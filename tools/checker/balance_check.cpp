@@ -59,9 +59,19 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kAccountKilled:
       apply_epoch(account, event);
       return true;
-    default:
+    case EventType::kLimitsChanged:
+    case EventType::kSymbolRestricted:
+    case EventType::kAccountReinstated:
+    case EventType::kMassCancelOrdered:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+    case EventType::kInstrumentChanged:
+    case EventType::kCredentialChanged:
+    case EventType::kAccountBound:
+    case EventType::kMarketChanged:
       return true;
   }
+  return false;  // This build lacks the type.
 }
 
 void BalanceCheck::apply_epoch(const AccountState& account, const StreamEvent& event) {

@@ -89,7 +89,19 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
       has_automatic_cancels_ |=
           event.get_body<AccountLimits>().self_trade_prevention != SelfTradePrevention::kOff;
       break;
-    default:
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kAccountCreated:
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+    case EventType::kSymbolRestricted:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+    case EventType::kInstrumentChanged:
+    case EventType::kCredentialChanged:
+    case EventType::kAccountBound:
+    case EventType::kMarketChanged:
       break;
   }
 }

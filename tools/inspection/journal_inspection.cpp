@@ -63,7 +63,9 @@ struct EntryVisitor {
     const NodeId peer = get_command_peer(command.tag);
     switch (get_command_type(command.tag)) {
       case CommandType::kMessages:
-        return visit_messages(peer, command.body, consume_message, describe_message);
+        return visit_messages(
+            peer, command.body, [](Bytes& messages) { return consume_message(messages); },
+            describe_message);
       case CommandType::kOpen:
         return visit_fields(peer, {{"type", "channel_opened"}});
       case CommandType::kClose:

@@ -3,6 +3,7 @@
 #include "core/decimal.h"
 #include "legacy/v1/order_messages.h"
 #include "legacy/v1/sequencer_messages.h"
+#include "wire/message_routes.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 
@@ -168,11 +169,14 @@ Json describe_one_of(Bytes message) {
 }  // namespace
 
 Json describe_message(Bytes message) {
-  return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
-                         RateLimitUpdate, DayRequest, CredentialRequest, OrderIdRequest,
-                         MassCancelRequest, FenceRequest, Trade, CommandApplied, EngineCommand,
-                         AcquireRequest, LoginAcquireRequest, TokenAcquireRequest,
-                         WithdrawalDecision, AdminRequest>(message);
+  Json result{{"type", "unknown"}, {"code", get_message_type(message)}};
+  const auto describe = [&](const auto& fields) { result = describe_fields(fields); };
+  GatewayToEngine::visit_message(message, describe);
+  SequencerToEngine::visit_message(message, describe);
+  EngineToSequencer::visit_message(message, describe);
+  GatewayToSequencer::visit_message(message, describe);
+  AdminToSequencer::visit_message(message, describe);
+  return result;
 }
 
 Json describe_v1_message(Bytes message) {

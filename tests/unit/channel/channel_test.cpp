@@ -475,6 +475,22 @@ TEST_P(ChannelScenarioTest, MalformedSegmentsChangeNothing) {
   EXPECT_EQ(client.replies[0].epoch, Epoch{1});
 }
 
+TEST_P(ChannelScenarioTest, LeaderCommitsNoMessageOnWhichTheGroupWouldStop) {
+  TestClient& client = start_cluster();
+  connect_client(make_gateway_node(GatewayId{4})).channel->send_message(DayReply{});
+  connect_client(make_gateway_node(GatewayId{5}))
+      .channel->send_message(EngineCommand{.event = {.type = EventType{63}}});
+  network_.run_for(100ms);
+  client.channel->send_message(AcquireRequest{.tag = 5});
+  ASSERT_TRUE(wait_for_replies(client, 1, 1s));
+  EXPECT_EQ(client.replies[0].epoch, Epoch{1});
+  EXPECT_GE(
+      network_.get_leader(kEngine).harness.metrics.get_value("channel_unknown_messages_total"), 2);
+  for (const auto& [node_id, replica] : network_.replicas) {
+    EXPECT_FALSE(replica->host->get_replica().has_failed()) << format_node_name(node_id);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ChannelScenarioTest, testing::Range(1U, 11U));
 
 }  // namespace

@@ -24,6 +24,15 @@ void CountingService::on_messages(NodeId peer, Bytes messages, EntryTime /*time*
   }
 }
 
+const MessageSizes& CountingService::get_accepted_sizes(Role /*sender*/, Role /*receiver*/) const {
+  static const MessageSizes kSizes = [] {
+    MessageSizes sizes = kMessageSizes;
+    sizes[to_underlying(MessageType::kDayReply)] = 0;
+    return sizes;
+  }();
+  return kSizes;
+}
+
 void CountingService::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kEngineCounters, request_count, group_messages);
 }

@@ -28,6 +28,8 @@ class CountingService final : public Service {
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void set_rule_version(RuleVersion /*version*/) override {}
+  /// Accepts every message but a DayReply.
+  const MessageSizes& get_accepted_sizes(Role sender, Role receiver) const override;
   void on_peer_silent(NodeId /*peer*/) override { ++silence_count; }
   void on_channel_closed(NodeId /*peer*/) override { ++close_count; }
   void save_state(CheckpointWriter& checkpoint) const override;

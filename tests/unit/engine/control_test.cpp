@@ -111,10 +111,10 @@ TEST_F(EngineTest, NewBandCancelsTheOrdersThatWouldTradeOutsideIt) {
   send_message(make_order(2, 2, Side::kBuy, 1, 105));
   set_band(10, 51);
   EXPECT_THAT(take_responses(),
-              ElementsAre("canceled:K 1/1 1 released 93", "canceled:K 1/2 1 released 94",
+              ElementsAre("canceled:D 1/1 1 released 93", "canceled:D 1/2 1 released 94",
                           "rejected:26 2/1 0 released 94", "rejected:26 0/4 0 released 50",
                           "accepted 2/2 1 released 0", "executed@95 1/3 1 released 0",
-                          "executed@95 2/2 1 released 10", "canceled:K 0/3 1 released 52"));
+                          "executed@95 2/2 1 released 10", "canceled:D 0/3 1 released 52"));
 }
 
 TEST_F(EngineTest, MarketOpenRestartsTheDaysCounters) {

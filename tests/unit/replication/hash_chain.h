@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <optional>
 #include <vector>
 
 #include "core/serialization.h"
@@ -22,7 +23,10 @@ class HashChain final : public Application, public StateMachine {
 
   static constexpr CommandTag kLongCommandTag = 7;
 
-  void apply_command(Command command, EntryTime time) override {
+  Result<> apply_command(Command command, EntryTime time) override {
+    if (command.tag == unknown_tag) {
+      return make_error("tag {} is unknown", command.tag);
+    }
     EXPECT_FALSE(has_unfinished_command());
     EXPECT_GE(time.wall, last_time_.wall);
     EXPECT_GE(time.log, last_time_.log);
@@ -34,6 +38,7 @@ class HashChain final : public Application, public StateMachine {
       history_.push_back(hash_);
     }
     check_hash();
+    return {};
   }
 
   void save_state(CheckpointWriter& checkpoint) const override {
@@ -57,7 +62,7 @@ class HashChain final : public Application, public StateMachine {
   void load_v1_state(Bytes checkpoint) override { load_state(checkpoint); }
   void apply_v1_command(Bytes command, WallTime time) override {
     EXPECT_EQ(upgrade_count, 0);
-    apply_command({.body = command}, {time});
+    EXPECT_TRUE(apply_command({.body = command}, {time}));
   }
   void upgrade_state() override { ++upgrade_count; }
 
@@ -79,6 +84,7 @@ class HashChain final : public Application, public StateMachine {
   [[nodiscard]] std::uint64_t get_command_count() const { return command_count_; }
   [[nodiscard]] EntryTime get_last_time() const { return last_time_; }
 
+  std::optional<CommandTag> unknown_tag;
   std::size_t estimated_size = 0;
   mutable std::size_t save_count = 0;
   std::size_t long_command_step_count = 3;

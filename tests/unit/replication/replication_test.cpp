@@ -122,6 +122,20 @@ TEST_F(ReplicationTest, DivergedReplicaLeavesTheGroupUntilItsDiskIsReplaced) {
   EXPECT_TRUE(run_until_healthy());
 }
 
+TEST_F(ReplicationTest, ReplicaStopsAtAnUnknownCommandUntilItsBuildKnowsIt) {
+  constexpr CommandTag kNewTag = 99;
+  get_chain(2).unknown_tag = kNewTag;
+  ASSERT_TRUE(get_replica(0).propose(kNewTag, to_bytes(kNewTag), read_clocks(0)));
+  const std::uint64_t index = get_replica(0).get_log().get_last_index();
+  run_for(1s);
+  EXPECT_THAT(get_states(), ElementsAre("leader", "backup", "failed"));
+  EXPECT_LE(get_replica(2).get_applied_index(), index);
+  kill_replica(2);
+  start_replica(2);
+  EXPECT_TRUE(run_until_healthy());
+  EXPECT_EQ(get_total("digest_mismatches"), 0);
+}
+
 TEST_F(ReplicationTest, MalformedAndForeignDatagramsAreCountedAndIgnored) {
   const replication::Status status{.view = 99};
   const std::uint32_t unknown_tag = 99;
@@ -156,7 +170,7 @@ TEST(CommittedLogReaderTest, ReturnsExactlyTheCommittedCommandsAcrossATruncation
       while (const auto entry = reader->read_next_entry().value()) {
         if (entry->kind == EntryKind::kCommand) {
           ASSERT_LT(chain.get_command_count(), group.history.size());
-          chain.apply_command(entry->command, entry->time);
+          EXPECT_TRUE(chain.apply_command(entry->command, entry->time));
         }
       }
     }

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <string>
+
+#include "core/node_id.h"
+#include "wire/event_definitions.h"
+#include "wire/order_messages.h"
+#include "wire/sequencer_messages.h"
+
+// Which role sends each channel message to which. A leader commits only these messages, a replica
+// stops on any other, and a group's service needs a handler for each of them to compile.
+
+namespace kestrel {
+
+template <WireValue... Messages>
+struct MessageList {
+  /// Calls `visitor` with the struct of the whole `message`. Returns false if it is not listed.
+  static bool visit_message(Bytes message, auto&& visitor) {
+    const MessageType type = get_message_type(message);
+    return ((type == kTypeOf<Messages> && (visitor(load_value<Messages>(message)), true)) || ...);
+  }
+
+  [[nodiscard]] static constexpr MessageSizes add_sizes(MessageSizes sizes = {}) {
+    static_assert(((sizeof(Messages) <= UINT8_MAX) && ...));
+    ((sizes[to_underlying(kTypeOf<Messages>)] = sizeof(Messages)), ...);
+    return sizes;
+  }
+
+ private:
+  template <typename Message>
+  static constexpr MessageType kTypeOf = Message{}.type;
+};
+
+using GatewayToEngine = MessageList<EnterRequest, CancelRequest, ReplaceRequest, Stamp,
+                                    ModifyRequest, MassCancelRequest, FenceRequest, RateLimitUpdate,
+                                    DayRequest, CredentialRequest, OrderIdRequest>;
+using SequencerToEngine = MessageList<EngineCommand>;
+
+using EngineToSequencer = MessageList<Trade, CommandApplied>;
+using GatewayToSequencer =
+    MessageList<AcquireRequest, LoginAcquireRequest, TokenAcquireRequest, WithdrawalDecision>;
+using AdminToSequencer = MessageList<AdminRequest>;
+
+using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
+                                    CredentialReply, OrderIdReply>;
+using SequencerToGateway =
+    MessageList<AcquireReply, TokenAcquireReply, WithdrawalRequest, AdminReply>;
+using SequencerToAdmin = MessageList<AdminReply>;
+
+/// Returns the messages that a group of the role `receiver` takes from `sender`.
+[[nodiscard]] const MessageSizes& get_input_sizes(Role sender, Role receiver);
+
+/// Like consume_message, but an EngineCommand must also have an event that engines know.
+[[nodiscard]] inline Bytes consume_known_message(Bytes& messages, const MessageSizes& sizes) {
+  if (!messages.empty() && get_message_type(messages) == MessageType::kEngineCommand &&
+      messages.size() >= sizeof(EngineCommand) &&
+      get_event_traits(load_value<EngineCommand>(messages).event.type).routing ==
+          EngineRouting::kNone) [[unlikely]] {
+    return {};
+  }
+  return consume_message(messages, sizes);
+}
+
+/// Names the first of `messages`, which consume_known_message has refused.
+[[nodiscard]] std::string describe_unknown_message(Bytes messages);
+
+}  // namespace kestrel
