@@ -109,8 +109,8 @@ class CommandGenerator final : bench::OrderView {
           .side = pack_side(request.side),
           .instrument_id = instrument.id,
           .price = request.price,
-          .is_immediate_or_cancel = request.time_in_force != TimeInForce::kDay,
-          .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band});
+          .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band,
+          .policy = ExecutionPolicy::from_time_in_force(request.time_in_force).value()});
     }
   }
 
@@ -120,7 +120,7 @@ class CommandGenerator final : bench::OrderView {
     const std::size_t index = to_underlying(response.order_id);
     quantities.resize(std::max(quantities.size(), index + 1));
     if (response.outcome == Outcome::kAccepted || response.outcome == Outcome::kReplaced) {
-      quantities[to_underlying(response.original_order_id)] = 0;
+      quantities[to_underlying(response.get_original_order_id())] = 0;
       quantities[index] = response.quantity;
     } else {
       quantities[index] -= response.quantity;

@@ -9,38 +9,10 @@
 #include "core/prefetch.h"
 #include "core/reference_data.h"
 #include "core/snapshot_vector.h"
+#include "legacy/request_counter.h"
 #include "wire/order_messages.h"
 
 namespace kestrel {
-
-/// Estimates the number of requests in the last second of log time, from two fixed windows.
-struct RequestCounter {
-  void add_request(LogTime time) {
-    if (get_window(time) != window) [[unlikely]] {
-      *this = advance_to(time);
-    }
-    ++count;
-  }
-
-  [[nodiscard]] std::uint32_t estimate_recent_count(LogTime time) const {
-    const RequestCounter counter = advance_to(time);
-    const Duration overlap = 1s - time.time_since_epoch() % 1s;
-    return counter.count + static_cast<std::uint32_t>(counter.previous_count * overlap / 1s);
-  }
-
-  [[nodiscard]] RequestCounter advance_to(LogTime time) const {
-    const std::uint32_t next = get_window(time);
-    return next == window ? *this : RequestCounter{next, 0, next == window + 1 ? count : 0};
-  }
-
-  [[nodiscard]] static std::uint32_t get_window(LogTime time) {
-    return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
-  }
-
-  std::uint32_t window = 0;
-  std::uint32_t count = 0;
-  std::uint32_t previous_count = 0;
-};
 
 /// What orders and executions use of an account at one engine. See FenceReply for the counters.
 struct alignas(64) EngineAccount {
@@ -63,8 +35,8 @@ struct alignas(64) EngineAccount {
   AccountId account_id{};
   GatewayId owner = kNoGateway;  // The gateway that holds AccountControl::epoch.
   EpochTag epoch_tag;
-  OrderId highest_order_id{};  // Of the trading day.
-  RequestCounter recent_requests;
+  OrderId highest_order_id{};          // Of the trading day.
+  RequestCounter superseded_requests;  // Zero since RuleVersion::kRelease040.
   MoneyCounter net_reserved;  // All that gateways reserved here, less all that was released.
   std::array<MoneyCounter, 2> side_counters;  // For sells, and for buys.
   std::uint64_t execution_count = 0;

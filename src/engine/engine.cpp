@@ -73,6 +73,16 @@ void Engine::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   open_order_count_.set(orders_.get_order_count());
 }
 
+void Engine::set_rule_version(RuleVersion version) {
+  if (rule_version_ < RuleVersion::kRelease040 && version >= RuleVersion::kRelease040) {
+    for (AccountIndex index = 0; index < accounts_.get_account_count(); ++index) {
+      accounts_[index].superseded_requests = {};
+    }
+  }
+  rule_version_ = version;
+  responses_.set_rule_version(version);
+}
+
 void Engine::prefetch_messages(std::span<const Bytes> commands) {
   prefetch_requests(commands, accounts_, orders_);
 }
@@ -250,6 +260,10 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
                  get_message_type(message));
 }
 
+void Engine::on_message(GatewayId gateway_id, const SupersededEnterRequest& request) {
+  admit_request(gateway_id, request.convert_request());
+}
+
 void Engine::on_message(GatewayId gateway_id, const Stamp& stamp) {
   stamps_.set_stamp(gateway_id, stamp);
 }
@@ -306,20 +320,50 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
                         .index = index,
                         .key = orders_.make_key(order),
                         .reserve_price = request.reserve_price,
-                        .is_immediate_or_cancel = request.is_immediate_or_cancel,
+                        .policy = request.policy,
                         .self_trade_prevention = request.self_trade_prevention,
                         .request_type = request.type,
                         .time = command_time_.wall});
 }
 
+// Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
+[[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_order(
+    const Origin& origin, InstrumentId instrument_id, const auto& request) {
+  if (!request.policy.is_supported() ||
+      request.self_trade_prevention > SelfTradePrevention::kCancelOldest) [[unlikely]] {
+    return RejectReason::kUnsupportedOption;
+  }
+  if (stamps_.is_expired(origin.gateway_id, command_time_.log)) [[unlikely]] {
+    expired_count_.add();
+    return RejectReason::kExpired;
+  }
+  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index)) [[unlikely]] {
+    stale_control_count_.add();
+    return RejectReason::kStaleControl;
+  }
+  if (const auto reason = market_.check_price(instrument_id, request.price)) [[unlikely]] {
+    return reason;
+  }
+  if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
+    return RejectReason::kOverloaded;
+  }
+  return std::nullopt;
+}
+
+inline void Engine::count_superseded_request(EngineAccount& account) const {
+  if (rule_version_ < RuleVersion::kRelease040) [[unlikely]] {
+    account.superseded_requests.add_request(command_time_.log);
+  }
+}
+
 void Engine::on_request(const Origin& origin, const EnterRequest& request) {
   EngineAccount& account = origin.account;
-  account.recent_requests.add_request(command_time_.log);
+  count_superseded_request(account);
   if (!is_id_available(origin, request.order_id)) [[unlikely]] {
     return responses_.write_refusal(origin.gateway_id, request);
   }
   use_order_id(account, request.order_id);
-  if (const auto reason = check_order(origin, request.instrument_id, request.price)) [[unlikely]] {
+  if (const auto reason = check_order(origin, request.instrument_id, request)) [[unlikely]] {
     return responses_.write_refusal(origin.gateway_id, request, reason);
   }
   const Side side = unpack_side(request.side);
@@ -332,8 +376,8 @@ void Engine::on_request(const Origin& origin, const EnterRequest& request) {
                                                         .instrument_id = request.instrument_id,
                                                         .side = side,
                                                         .order_reference = ++last_order_reference_,
-                                                        .attributes = request.attributes};
-  responses_.write_change(account, request.order_id, is_buy(side),
+                                                        .attributes = request.attributes.unpack()};
+  responses_.write_change(account, order,
                           {.outcome = Outcome::kAccepted,
                            .quantity = request.quantity,
                            .reference = order.order_reference});
@@ -341,7 +385,7 @@ void Engine::on_request(const Origin& origin, const EnterRequest& request) {
 }
 
 void Engine::on_request(const Origin& origin, const ReplaceRequest& request) {
-  origin.account.recent_requests.add_request(command_time_.log);
+  count_superseded_request(origin.account);
   const OrderIndex index =
       orders_.get_ids().find_order(origin.account_index, request.original_order_id);
   if (index == kNoOrder || !is_id_available(origin, request.order_id)) {
@@ -349,7 +393,7 @@ void Engine::on_request(const Origin& origin, const ReplaceRequest& request) {
   }
   use_order_id(origin.account, request.order_id);
   const InstrumentId instrument_id = orders_.read_order(index).instrument_id;
-  if (const auto reason = check_order(origin, instrument_id, request.price)) [[unlikely]] {
+  if (const auto reason = check_order(origin, instrument_id, request)) [[unlikely]] {
     return responses_.write_refusal(origin.gateway_id, request, reason);
   }
   replace_order(origin, index, request);
@@ -373,10 +417,10 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const Replace
   order.price = request.price;
   order.order_reference = ++last_order_reference_;
   order.attributes = request.attributes;
-  responses_.write_change(origin.account, order.order_id, is_buy(order.side),
+  responses_.write_change(origin.account, order,
                           {.outcome = Outcome::kReplaced,
-                           .original_order_id = request.original_order_id,
                            .quantity = quantity,
+                           .operand = to_underlying(request.original_order_id),
                            .released = available - required,
                            .reference = order.order_reference});
   match_order(origin, order, index, request);
@@ -407,7 +451,7 @@ void Engine::on_request(const Origin& origin, const ModifyRequest& request) {
     canceler_.on_side_changed(order);
   }
   responses_.write_change(
-      origin.account, order.order_id, is_buy(side),
+      origin.account, order,
       {.outcome = Outcome::kModified,
        .code = static_cast<std::uint16_t>(side),
        .quantity = quantity,
@@ -430,26 +474,6 @@ inline bool Engine::is_id_available(const Origin& origin, OrderId order_id) cons
   return order_id > origin.account.highest_order_id ||
          (order_id != OrderId{} &&
           orders_.get_ids().find_order(origin.account_index, order_id) == kNoOrder);
-}
-
-// Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
-[[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_order(
-    const Origin& origin, InstrumentId instrument_id, Price price) {
-  if (stamps_.is_expired(origin.gateway_id, command_time_.log)) [[unlikely]] {
-    expired_count_.add();
-    return RejectReason::kExpired;
-  }
-  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index)) [[unlikely]] {
-    stale_control_count_.add();
-    return RejectReason::kStaleControl;
-  }
-  if (const auto reason = market_.check_price(instrument_id, price)) [[unlikely]] {
-    return reason;
-  }
-  if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
-    return RejectReason::kOverloaded;
-  }
-  return std::nullopt;
 }
 
 void Engine::apply_event(const StreamEvent& event) {

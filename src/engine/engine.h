@@ -23,7 +23,7 @@ class Engine final : public Service {
   Engine(const NodeContext& context, ChannelTable& channels);
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
-  void set_rule_version(RuleVersion version) override { rule_version_ = version; }
+  void set_rule_version(RuleVersion version) override;
   void prefetch_messages(std::span<const Bytes> commands) override;
   [[nodiscard]] bool can_leader_defer_apply() const override { return true; }
   [[nodiscard]] bool has_unfinished_command() const override { return steps_.has_queued_steps(); }
@@ -69,6 +69,7 @@ class Engine final : public Service {
   void on_rare_message(GatewayId gateway_id, Bytes message);
   // One for each of GatewayToEngine. The first takes the order requests.
   void on_message(GatewayId gateway_id, const auto& request) { admit_request(gateway_id, request); }
+  void on_message(GatewayId gateway_id, const SupersededEnterRequest& request);
   void on_message(GatewayId gateway_id, const Stamp& stamp);
   void on_message(GatewayId gateway_id, const FenceRequest& request);
   void on_message(GatewayId gateway_id, const RateLimitUpdate& update);
@@ -86,7 +87,9 @@ class Engine final : public Service {
   void replace_order(const Origin& origin, OrderIndex index, const ReplaceRequest& request);
   void match_order(const Origin& origin, Order& order, OrderIndex index, const auto& request);
   [[nodiscard]] std::optional<RejectReason> check_order(const Origin& origin,
-                                                        InstrumentId instrument_id, Price price);
+                                                        InstrumentId instrument_id,
+                                                        const auto& request);
+  void count_superseded_request(EngineAccount& account) const;
   [[nodiscard]] bool is_id_available(const Origin& origin, OrderId order_id) const;
 
   void on_command(const StreamEvent& event);

@@ -73,21 +73,22 @@ void FenceHandler::send_fence_reply(GatewayId gateway_id, AccountIndex account_i
   const AccountControl& control = accounts_.read_control(account_index);
   channels_.send_message(
       make_gateway_node(gateway_id),
-      FenceReply{.is_kill = account.owner == kNoGateway,
-                 .refill_rate = control.refill_rate,
-                 .account_id = account.account_id,
-                 .epoch = control.epoch,
-                 .net_reserved = account.net_reserved,
-                 .execution_count = account.execution_count,
-                 .last_match_number = account.last_match_number,
-                 .highest_order_id = account.highest_order_id,
-                 .day_number = market_.get_day_number(),
-                 .day_execution_count = account.execution_count - control.earlier_execution_count,
-                 .recent_request_count = account.recent_requests.estimate_recent_count(time),
-                 .refill_milliseconds = control.get_refill_milliseconds(time),
-                 .buy_counter = account.side_counters[1],
-                 .sell_counter = account.side_counters[0],
-                 .carried_counter = control.carried_counter});
+      FenceReply{
+          .is_kill = account.owner == kNoGateway,
+          .refill_rate = control.refill_rate,
+          .account_id = account.account_id,
+          .epoch = control.epoch,
+          .net_reserved = account.net_reserved,
+          .execution_count = account.execution_count,
+          .last_match_number = account.last_match_number,
+          .highest_order_id = account.highest_order_id,
+          .day_number = market_.get_day_number(),
+          .day_execution_count = account.execution_count - control.earlier_execution_count,
+          .superseded_request_count = account.superseded_requests.estimate_recent_count(time),
+          .refill_milliseconds = control.get_refill_milliseconds(time),
+          .buy_counter = account.side_counters[1],
+          .sell_counter = account.side_counters[0],
+          .carried_counter = control.carried_counter});
 }
 
 }  // namespace kestrel

@@ -63,7 +63,7 @@ void Matcher::finish_order(const Taker& taker, std::optional<CancelReason> cance
   Order& order = taker.order;
   if (order.open_quantity == 0) {
     orders_.free_slot(order, taker.index);
-  } else if (cancel_reason || taker.is_immediate_or_cancel) {
+  } else if (cancel_reason || !taker.policy.can_rest()) {
     write_canceled(taker.account, order, order.open_quantity, taker.reserve_price,
                    cancel_reason.value_or(CancelReason::kImmediateOrCancel));
     orders_.free_slot(order, taker.index);
@@ -106,11 +106,11 @@ void Matcher::record_execution(EngineAccount& account, Order& order, Price reser
   order.executed_quantity += quantity;
   account.record_execution(is_buy(order.side), compute_notional(price, quantity),
                            MatchNumber{last_match_number_});
-  responses_.write_change(account, order.order_id, is_buy(order.side),
+  responses_.write_change(account, order,
                           {.outcome = Outcome::kExecuted,
                            .code = static_cast<std::uint16_t>(liquidity),
                            .quantity = quantity,
-                           .price = price,
+                           .operand = to_underlying(price),
                            .released = compute_surplus(reserve_price, price, quantity),
                            .reference = last_match_number_});
 }

@@ -16,7 +16,7 @@ struct Taker {
   OrderIndex index = kNoOrder;  // Of `order`.
   PriceLevels::Key key;
   Price reserve_price{};
-  bool is_immediate_or_cancel = false;
+  ExecutionPolicy policy;
   SelfTradePrevention self_trade_prevention{};
   MessageType request_type{};
   WallTime time;
@@ -31,7 +31,7 @@ class Matcher {
   /// Executes the order, rests or cancels its remainder, and completes its request. A sweep that
   /// exceeds the slice continues as a step.
   void match_order(const Taker& taker) {
-    if (taker.is_immediate_or_cancel || taker.order.open_quantity == 0 || has_maker(taker)) {
+    if (!taker.policy.can_rest() || taker.order.open_quantity == 0 || has_maker(taker)) {
       return take_liquidity(
           Taker{taker});  // The copy keeps `taker` in registers on the other path.
     }
@@ -87,11 +87,11 @@ class Matcher {
 
   void write_canceled(EngineAccount& account, const Order& order, Quantity quantity,
                       Price reserve_price, CancelReason reason) {
-    responses_.write_change(account, order.order_id, is_buy(order.side),
+    responses_.write_change(account, order,
                             {.outcome = Outcome::kCanceled,
                              .code = static_cast<std::uint16_t>(reason),
                              .quantity = quantity,
-                             .price = reserve_price,
+                             .operand = to_underlying(reserve_price),
                              .released = compute_notional(reserve_price, quantity)});
   }
 

@@ -18,6 +18,12 @@ static_assert(offsetof(EnterRequest, account_id) == kAccountIdOffset &&
               offsetof(ReplaceRequest, order_id) == kOrderIdOffset &&
               offsetof(ReplaceRequest, original_order_id) == kOrderIdOffset + sizeof(OrderId));
 
+/// A mask, because a comparison with each type would be an unpredictable branch.
+constexpr std::uint64_t kPrefetchedTypes =
+    std::uint64_t{1} << to_underlying(MessageType::kEnterRequest) |
+    std::uint64_t{1} << to_underlying(MessageType::kReplaceRequest) |
+    std::uint64_t{1} << to_underlying(MessageType::kCancelRequest);
+
 /// A list that can be appended to conditionally without a branch.
 template <typename Value>
 class BatchList {
@@ -48,7 +54,8 @@ class BatchPrefetcher {
 
   void add_request(const std::byte* message) {
     const auto type = load_unaligned<MessageType>(message);
-    if (type > MessageType::kCancelRequest) [[unlikely]] {
+    if (to_underlying(type) >= 64 || (kPrefetchedTypes >> to_underlying(type) & 1) == 0)
+        [[unlikely]] {
       return;
     }
     const AccountIndex account_index =
@@ -62,7 +69,7 @@ class BatchPrefetcher {
 
     const bool is_enter = type == MessageType::kEnterRequest;
     const bool is_replace = type == MessageType::kReplaceRequest;
-    const bool is_day = is_enter && !load_unaligned<EnterRequest>(message).is_immediate_or_cancel;
+    const bool is_day = is_enter && load_unaligned<EnterRequest>(message).policy.can_rest();
     day_orders_.append_if(is_enter & is_day, message);
     takers_.append_if(is_enter & !is_day, message);
     const auto target_id =

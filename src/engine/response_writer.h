@@ -1,10 +1,14 @@
 #pragma once
 
+#include <bit>
 #include <optional>
 
 #include "channel/channel_table.h"
+#include "core/rule_version.h"
 #include "engine/account_table.h"
+#include "engine/order_store.h"
 #include "wire/order_messages.h"
+#include "wire/superseded_messages.h"
 
 namespace kestrel {
 
@@ -12,9 +16,8 @@ namespace kestrel {
 struct OrderChange {
   Outcome outcome{};
   std::uint16_t code = 0;
-  OrderId original_order_id{};
   Quantity quantity = 0;
-  Price price{};
+  std::uint32_t operand = 0;
   Money released;
   std::uint64_t reference = 0;
 };
@@ -27,6 +30,10 @@ class ResponseWriter {
  public:
   explicit ResponseWriter(ChannelTable& channels) : channels_{channels} {}
 
+  void set_rule_version(RuleVersion version) {
+    has_superseded_layout_ = version < RuleVersion::kRelease040;
+  }
+
   /// Most responses go to the gateway that sent the command, so its queue is looked up only once.
   /// The lookup also schedules the queue's transmission, so it lasts for one slice at most.
   void select_gateway(GatewayId gateway_id) {
@@ -36,26 +43,27 @@ class ResponseWriter {
 
   /// Inlined and copied by field, so that `change` never exists in memory: a block copy of a struct
   /// that was just written cannot use store forwarding, and waits for every earlier store.
-  [[gnu::always_inline]] void write_change(EngineAccount& account, OrderId order_id, bool is_buy,
+  [[gnu::always_inline]] void write_change(EngineAccount& account, const Order& order,
                                            const OrderChange& change) {
-    account.release_amount(is_buy, change.released);
+    account.release_amount(is_buy(order.side), change.released);
     MessageQueue* const queue =
         account.owner == source_gateway_ ? source_queue_ : find_queue(account.owner);
     if (queue == nullptr) [[unlikely]] {
       return;
     }
     last_response_ = new (queue->allocate_message<OrderResponse>())
-        OrderResponse{.is_buy = is_buy,
+        OrderResponse{.is_buy = is_buy(order.side),
                       .epoch = account.epoch_tag,
                       .account_id = account.account_id,
-                      .order_id = order_id,
-                      .original_order_id = change.original_order_id,
+                      .order_id = order.order_id,
+                      .instrument_id = order.instrument_id,
+                      .code = change.code,
                       .quantity = change.quantity,
                       .outcome = change.outcome,
-                      .code = change.code,
-                      .price = change.price,
+                      .operand = change.operand,
                       .released = change.released,
                       .reference = change.reference};
+    convert_if_superseded(*last_response_);
   }
 
   // These two change the newest response, so no slice may end after it is written.
@@ -79,21 +87,32 @@ class ResponseWriter {
     OrderResponse response{.completed_request = request.type,
                            .epoch = request.epoch,
                            .account_id = request.account_id,
-                           .outcome = reason ? Outcome::kRejected : Outcome::kIgnored,
-                           .code = to_underlying(reason.value_or(RejectReason{}))};
+                           .code = to_underlying(reason.value_or(RejectReason{})),
+                           .outcome = reason ? Outcome::kRejected : Outcome::kIgnored};
     if constexpr (requires { request.order_id; }) {
       response.order_id = request.order_id;
     }
     if constexpr (requires { request.additional_reserved; }) {
-      response.original_order_id = request.original_order_id;
+      response.operand = to_underlying(request.original_order_id);
       response.released = request.additional_reserved;
     } else if constexpr (requires { request.reserve_price; }) {
+      response.instrument_id = request.instrument_id;
       response.released = compute_notional(request.reserve_price, request.quantity);
     }
+    convert_if_superseded(response);
     channels_.send_message(make_gateway_node(gateway_id), response);
   }
 
  private:
+  void convert_if_superseded(OrderResponse& response) const {
+    if (has_superseded_layout_) [[unlikely]] {
+      convert_to_superseded(response);
+    }
+  }
+  [[gnu::cold, gnu::noinline]] static void convert_to_superseded(OrderResponse& response) {
+    response = std::bit_cast<OrderResponse>(SupersededOrderResponse::from_response(response));
+  }
+
   MessageQueue* find_queue(GatewayId gateway_id) {
     return gateway_id == kNoGateway ? nullptr
                                     : channels_.prepare_queue(make_gateway_node(gateway_id));
@@ -101,6 +120,7 @@ class ResponseWriter {
 
   ChannelTable& channels_;
   GatewayId source_gateway_ = kNoGateway;
+  bool has_superseded_layout_ = false;
   MessageQueue* source_queue_ = nullptr;
   OrderResponse* last_response_ = nullptr;  // Valid until its queue gets another message.
 };

@@ -29,7 +29,7 @@ enum class RequestType : std::uint8_t {
 struct ClientRequest {
   RequestType type{};
   Side side{};  // Side{} selects all for kMassCancel, and keeps the side for kReplace.
-  TimeInForce time_in_force = TimeInForce::kDay;
+  ExecutionPolicy policy;
   bool has_symbol = true;  // Otherwise a kMassCancel selects every instrument.
   RejectReason invalid_reason{};
   bool requests_commit_time = false;  // kEnter

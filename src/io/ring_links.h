@@ -28,8 +28,6 @@ class RingLinks {
   /// starts with no inbound datagrams. A failure keeps the previous links.
   [[nodiscard]] Result<> open_links(const Deployment& deployment, const NodeConfig& node);
 
-  [[nodiscard]] bool has_links() const { return !links_.empty(); }
-
   /// Returns null if `peer` has no ring.
   [[nodiscard]] Link* find_link(NodeId peer) {
     const std::size_t key = get_key(peer);

@@ -30,9 +30,17 @@ EventPosition classify_event(const StreamEvent& event) {
     case kMassCancelOrdered:
     case kKillConfirmed:
       return EventPosition::kAlone;
-    default:  // Imports, logins and the start of a day have any number of these.
-      return EventPosition::kAny;
+    // Imports, logins and the start of a day have any number of these.
+    case kAccountCreated:
+    case kLimitsChanged:
+    case kFilledReset:
+    case kLoginDisabled:
+    case kInstrumentChanged:
+    case kCredentialChanged:
+    case kAccountBound:
+      break;
   }
+  return EventPosition::kAny;
 }
 
 bool is_requested(const StreamEvent& event) {
@@ -45,18 +53,18 @@ bool is_requested(const StreamEvent& event) {
 /// Exact for an action whose event has all of its arguments. For another, such as an import, the
 /// hash differs, so that a retry is refused as a conflict and still changes nothing.
 std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& event) {
-  AdminRequest request{
-      .request_id = request_id,
-      .event = {.account_id = event.account_id, .type = event.type, .body = event.body}};
+  AdminRequest request{.request_id = request_id};
+  StreamEvent requested_event = event;
   if (is_transfer(event) || event.type == kAccountCreated) {
-    request.event.set_body(Transfer{.amount = event.get_body<Transfer>().amount});
+    requested_event.set_body(Transfer{.amount = event.get_body<Transfer>().amount});
   } else if (event.type == kMarketChanged) {
     const auto market = event.get_body<MarketState>();
     request.has_day_number = true;
-    request.event.set_body(MarketOpen{{.day_number = market.day_number, .phase = market.phase}});
+    requested_event.set_body(MarketOpen{{.day_number = market.day_number, .phase = market.phase}});
   } else if (event.type == kAccountKilled) {
-    request.event.body = {};
+    requested_event.body = {};
   }
+  request.event = requested_event;
   const auto hashed_bytes = get_hashed_bytes(request);
   return XXH3_64bits(hashed_bytes.data(), hashed_bytes.size());
 }

@@ -265,9 +265,10 @@ Genesis make_accountless_genesis(const ExchangeState& state) {
 
 tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminRequest& request,
                                                                 const ExchangeState& state) {
-  StreamEvent event{.account_id = request.event.account_id,
-                    .type = request.event.type,
-                    .body = request.event.body};
+  if (request.reserved != decltype(request.reserved){}) {
+    return tl::unexpected{kInvalidArgument};
+  }
+  StreamEvent event = request.event;
   const RequestStatus status = complete_event(event, request, state);
   if (status != kOk) {
     return tl::unexpected{status};

@@ -6,6 +6,7 @@
 #include "wire/event_definitions.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
+#include "wire/superseded_messages.h"
 
 // Which role sends each channel message to which. A leader commits only these messages, a replica
 // stops on any other, and a group's service needs a handler for each of them to compile.
@@ -31,9 +32,10 @@ struct MessageList {
   static constexpr MessageType kTypeOf = Message{}.type;
 };
 
-using GatewayToEngine = MessageList<EnterRequest, CancelRequest, ReplaceRequest, Stamp,
-                                    ModifyRequest, MassCancelRequest, FenceRequest, RateLimitUpdate,
-                                    DayRequest, CredentialRequest, OrderIdRequest>;
+using GatewayToEngine =
+    MessageList<EnterRequest, CancelRequest, ReplaceRequest, Stamp, ModifyRequest,
+                MassCancelRequest, FenceRequest, RateLimitUpdate, DayRequest, CredentialRequest,
+                OrderIdRequest, SupersededEnterRequest>;
 using SequencerToEngine = MessageList<EngineCommand>;
 
 using EngineToSequencer = MessageList<Trade, CommandApplied>;
@@ -42,7 +44,7 @@ using GatewayToSequencer =
 using AdminToSequencer = MessageList<AdminRequest>;
 
 using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
-                                    CredentialReply, OrderIdReply>;
+                                    CredentialReply, OrderIdReply, SupersededOrderResponse>;
 using SequencerToGateway =
     MessageList<AcquireReply, TokenAcquireReply, WithdrawalRequest, AdminReply>;
 using SequencerToAdmin = MessageList<AdminReply>;

@@ -12,13 +12,13 @@ namespace kestrel {
 /// These values are stored in replicated logs. Add a new one at the end, and to message_routes.h.
 enum class MessageType : std::uint8_t {
   // Gateway to engine.
-  kEnterRequest = 1,
+  kSupersededEnterRequest = 1,
   kReplaceRequest,
   kCancelRequest,
   kMassCancelRequest,
   kFenceRequest,
   // Engine to gateway.
-  kOrderResponse,
+  kSupersededOrderResponse,
   kOpenOrder,
   kFenceReply,
   // Engine to sequencer.
@@ -54,10 +54,8 @@ enum class MessageType : std::uint8_t {
   kCredentialReply,
   kOrderIdRequest,
   kOrderIdReply,
-  // Gateway to sequencer, and back.
-  kConditionalLoginRequest,
-  kConditionalLoginReply,
-  kRenewalRequest,
+  kEnterRequest,
+  kOrderResponse,
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

@@ -9,6 +9,7 @@
 #include "core/padded_text.h"
 #include "core/time.h"
 #include "wire/compact_rate.h"
+#include "wire/execution_policy.h"
 #include "wire/message_type.h"
 
 // Messages on the channel between a gateway and an engine. The frequent ones use bit-fields, so
@@ -66,6 +67,21 @@ struct OrderAttributes {
   char capacity = 'P';
 };
 
+/// Valid OrderAttributes in 15 bytes. Two bits of each letter tell its values apart.
+struct PackedAttributes {
+  constexpr PackedAttributes(const OrderAttributes& attributes = {})
+      : client_order_id{attributes.client_order_id},
+        letters{static_cast<std::uint8_t>((attributes.display >> 1 & 0xC) |
+                                          (attributes.capacity & 3))} {}
+
+  [[nodiscard]] constexpr OrderAttributes unpack() const {
+    return {client_order_id, "AN?Y"[letters >> 2 & 3], "PARO"[letters & 3]};
+  }
+
+  ClientOrderId client_order_id;
+  std::uint8_t letters;
+};
+
 /// What the gateway knew when it approved the requests that follow on its channel. It is part of
 /// the ordered messages, so a retransmission does not renew it.
 struct Stamp {
@@ -91,10 +107,10 @@ struct EnterRequest {
   OrderId order_id{};
   InstrumentId instrument_id{};
   EpochTag epoch;
-  Price price : kPriceBitCount{};
-  bool is_immediate_or_cancel : 1 = false;
+  Price price{};
   Price reserve_price{};  // The highest execution price. At least `price`; equal to it for a buy.
-  OrderAttributes attributes;
+  PackedAttributes attributes;
+  ExecutionPolicy policy;
 };
 static_assert(sizeof(EnterRequest) == 40);
 
@@ -103,7 +119,7 @@ static_assert(sizeof(EnterRequest) == 40);
 /// `reserve_price` * the new open quantity.
 struct ReplaceRequest {
   MessageType type = MessageType::kReplaceRequest;
-  Flag is_immediate_or_cancel = false;
+  ExecutionPolicy policy;
   EpochTag epoch;
   AccountId account_id{};
   OrderId order_id{};
@@ -227,7 +243,8 @@ struct OrderIdReply {
   std::uint32_t day_number = 0;
 };
 
-/// Each comment names the OrderResponse fields that the outcome sets.
+/// Each comment names the OrderResponse fields that the outcome sets. See `operand` for two of
+/// them.
 enum class Outcome : std::uint8_t {
   kAccepted,  // quantity; reference is the order reference number.
   kReplaced,  // original_order_id; quantity now open, before any execution; reference.
@@ -248,15 +265,20 @@ struct OrderResponse {
   EpochTag epoch;
   AccountId account_id{};
   OrderId order_id{};
-  OrderId original_order_id{};  // Also set when a replace is rejected or ignored.
-  Quantity quantity : kQuantityBitCount = 0;
-  Outcome outcome : 3 {};
-  std::uint16_t code : 9 = 0;
-  Price price{};
+  InstrumentId instrument_id = kNoInstrument;  // Of kRejected and kIgnored, only for an Enter.
+  std::uint16_t code = 0;
+  Quantity quantity : 24 = 0;
+  Outcome outcome : 8 {};
+  /// The price, or else the original order id, which a Replace's kRejected and kIgnored have too.
+  std::uint32_t operand = 0;
   /// To subtract from net_reserved, whatever the outcome. When a sell starts to rest, the last
   /// response to its request includes its surplus, also if that is the self-trade cancel of a buy.
   Money released;
   std::uint64_t reference = 0;
+
+  /// Each requires an outcome that sets it.
+  [[nodiscard]] Price get_price() const { return Price{operand}; }
+  [[nodiscard]] OrderId get_original_order_id() const { return OrderId{operand}; }
 };
 static_assert(sizeof(OrderResponse) == 40);
 
@@ -297,11 +319,9 @@ struct FenceReply {
   MatchNumber last_match_number{};    // Of the newest of them; 0 for none.
   OrderId highest_order_id{};         // Of the day `day_number`.
   std::uint32_t day_number = 0;
-  std::uint64_t day_execution_count = 0;  // That day's share of `execution_count`.
-  /// Enters and Replaces of about the last second. No gateway reads it, but it is part of the
-  /// output that stored logs replay to.
-  std::uint32_t recent_request_count = 0;
-  std::uint32_t refill_milliseconds = 0;  // What remains of the newest RateLimitUpdate's.
+  std::uint64_t day_execution_count = 0;       // That day's share of `execution_count`.
+  std::uint32_t superseded_request_count = 0;  // 0 since RuleVersion::kRelease040.
+  std::uint32_t refill_milliseconds = 0;       // What remains of the newest RateLimitUpdate's.
   /// For net exposure: what one side has reserved, less what it has released, less the value that
   /// the other side has executed. The day's exposure is `buy_counter` - `carried_counter` for buys,
   /// and `sell_counter` + `carried_counter` for sells.

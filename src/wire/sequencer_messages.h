@@ -162,6 +162,8 @@ inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
 /// Half the period of a daily job, so that a run counts for the nearer of two days.
 inline constexpr std::chrono::hours kDayStartRepeatWindow{12};
 
+enum class OperatorId : std::uint32_t {};  // 0 is the holder of `admin_token`.
+
 /// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
 /// final for the request's id: a duplicate gets the original status and sequence.
 ///
@@ -183,7 +185,9 @@ struct AdminRequest {
   /// numbered one, it is a rerun, and gets kRepeatedDayStart if it would reset any `filled`.
   CyclicHour request_hour{};
   RequestId request_id{};
-  StreamEvent event;
+  OperatorId operator_id{};  // Who asked. It is not hashed, so any operator can retry an id.
+  std::array<std::uint8_t, 12> reserved{};  // The sequencer refuses any value but 0.
+  RequestedEvent event;
   // CompletedRequest::request_hash covers no field below, as in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
   Date request_date{};
@@ -193,9 +197,12 @@ struct AdminRequest {
   std::uint32_t attempt_id = 0;
 };
 
+static_assert(sizeof(AdminRequest) == 96, "stored logs and checkpoints have this size");
+
 /// Returns the part of `request` that tells a duplicate from another request with the same id.
 [[nodiscard]] inline auto get_hashed_bytes(AdminRequest request) {
   request.request_hour = {};
+  request.operator_id = {};
   return load_value<std::array<std::byte, offsetof(AdminRequest, request_id_high)>>(
       to_bytes(request));
 }

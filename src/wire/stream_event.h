@@ -90,6 +90,8 @@ struct AccountBinding {
   AccountId account_id{};
 };
 
+struct RequestedEvent;
+
 /// One entry of the trade stream, as published and as journaled.
 struct StreamEvent {
   Sequence sequence{};
@@ -101,6 +103,7 @@ struct StreamEvent {
   std::array<std::byte, 40> body{};
 
   bool operator==(const StreamEvent&) const = default;
+  operator RequestedEvent() const;
 
   template <WireValue Body>
   [[nodiscard]] Body get_body() const {
@@ -114,6 +117,26 @@ struct StreamEvent {
   }
 };
 static_assert(WireValue<StreamEvent> && sizeof(StreamEvent) == 64);
+
+/// A StreamEvent without its sequences, which only the sequencer can assign.
+struct RequestedEvent {
+  AccountId account_id = kNoAccount;
+  GatewayId owner = kNoGateway;  // Unused, but hashed.
+  EventType type{};
+  std::uint8_t padding = 0;
+  decltype(StreamEvent::body) body{};
+
+  operator StreamEvent() const { return {.account_id = account_id, .type = type, .body = body}; }
+
+  template <WireValue Body>
+  [[nodiscard]] Body get_body() const {
+    return load_value<Body>(body);
+  }
+};
+
+inline StreamEvent::operator RequestedEvent() const {
+  return {.account_id = account_id, .type = type, .body = body};
+}
 
 /// Returns an event to which the sequencer has yet to assign sequences and an owner.
 template <WireValue Body>

@@ -169,7 +169,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   set_open_quantity(order, order.accepted_quantity);
   truth_.check_exposure(order.account_id, (reserve_price - order.price) * order.open_quantity);
   const bool may_rest = match_order(order, reserve_price, request.self_trade_prevention);
-  if (!may_rest || request.is_immediate_or_cancel) {
+  if (!may_rest || request.policy == ExecutionPolicy::make_immediate_or_cancel()) {
     cancel_order(order);
   } else if (order.open_quantity > 0) {
     resting_orders_.push_back(&order);

@@ -4,6 +4,7 @@
 
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
+#include "wire/superseded_messages.h"
 
 namespace kestrel::history {
 namespace {
@@ -37,6 +38,11 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
     case MessageType::kEnterRequest: {
       const auto request = load_value<EnterRequest>(message);
       return convert_order(EngineRecordType::kEnter, request, request.instrument_id);
+    }
+    case MessageType::kSupersededEnterRequest: {
+      const auto request = load_value<SupersededEnterRequest>(message);
+      return convert_order(EngineRecordType::kEnter, request.convert_request(),
+                           request.instrument_id);
     }
     case MessageType::kReplaceRequest:
       return convert_order(EngineRecordType::kReplace, load_value<ReplaceRequest>(message),

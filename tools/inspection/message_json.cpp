@@ -24,7 +24,7 @@ bool is_immediate_or_cancel(const auto& request) {
   if constexpr (requires { request.time_in_force; }) {
     return request.time_in_force != v1::TimeInForce::kDay;
   } else {
-    return request.is_immediate_or_cancel;
+    return request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel;
   }
 }
 
@@ -43,6 +43,10 @@ Json describe_fields(const EnterRequest& request) {
   result["side"] = get_side_name(unpack_side(request.side));
   result["instrument_id"] = request.instrument_id;
   return result;
+}
+
+Json describe_fields(const SupersededEnterRequest& request) {
+  return describe_fields(request.convert_request());
 }
 
 Json describe_fields(const v1::EnterRequest& request) {
@@ -148,10 +152,15 @@ Json describe_fields(const AnyVersion<WithdrawalDecision, v1::WithdrawalDecision
        {"status", describe_status(static_cast<RequestStatus>(decision.status))}});
 }
 
+StreamEvent convert_event(const RequestedEvent& event) { return event; }
+StreamEvent convert_event(const v1::StreamEvent& event) {
+  return std::bit_cast<StreamEvent>(event);
+}
+
 Json describe_fields(const AnyVersion<AdminRequest, v1::AdminRequest> auto& request) {
   return {{"type", "admin_request"},
           {"request_key", format_request_key(static_cast<RequestId>(request.request_id))},
-          {"event", describe_event(std::bit_cast<StreamEvent>(request.event))}};
+          {"event", describe_event(convert_event(request.event))}};
 }
 
 template <typename Message, typename... OtherMessages>

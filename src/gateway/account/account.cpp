@@ -43,9 +43,9 @@ Order make_replacement(const Order& original, const ClientRequest& request) {
           .executed_quantity = executed_quantity,
           .attributes = {request.attributes.client_order_id, request.attributes.display,
                          original.attributes.capacity},
-          .time_in_force = request.time_in_force,
-          .may_take_liquidity = original.may_take_liquidity || is_more_aggressive ||
-                                request.time_in_force != TimeInForce::kDay,
+          .policy = request.policy,
+          .may_take_liquidity =
+              original.may_take_liquidity || is_more_aggressive || !request.policy.can_rest(),
           .is_pending_replacement = true};
 }
 
@@ -232,7 +232,7 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
                       .open_quantity = request.quantity,
                       .attributes = request.attributes,
                       .arrival_time_us = to_wrapping_microseconds(arrival_time),
-                      .time_in_force = request.time_in_force,
+                      .policy = request.policy,
                       .may_take_liquidity = true,
                       .requests_commit_time = request.requests_commit_time};
     orders_.send_enter(order, *reservation, limits.self_trade_prevention);

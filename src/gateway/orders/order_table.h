@@ -24,7 +24,7 @@ struct alignas(64) Order {
   OrderAttributes attributes;
   std::uint32_t arrival_time_us = 0;        // Monotonic, modulo 2^32; only for the latency metric.
   std::uint32_t pending_replace_count = 0;  // Unanswered Replaces of this order.
-  TimeInForce time_in_force = TimeInForce::kDay;
+  ExecutionPolicy policy;
   Side modified_side{};             // Of the newest Modify; Side{} for none.
   bool may_take_liquidity = false;  // It is unanswered, and may execute on arrival.
   bool requests_commit_time = false;

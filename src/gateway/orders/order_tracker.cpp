@@ -86,9 +86,9 @@ void OrderTracker::send_enter(const Order& order, const Reservation& reservation
                             .order_id = order.id,
                             .instrument_id = order.instrument_id,
                             .price = order.price,
-                            .is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
                             .reserve_price = reservation.reserve_price,
-                            .attributes = order.attributes},
+                            .attributes = order.attributes,
+                            .policy = order.policy},
                add_pending_order(order, {reservation.amount, 1}, mode));
   insert_order(order);
 }
@@ -106,7 +106,7 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
   }
   max_release.amount += reservation.amount.units;
   send_request(order.engine_id,
-               ReplaceRequest{.is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
+               ReplaceRequest{.policy = order.policy,
                               .order_id = order.id,
                               .original_order_id = original.id,
                               .quantity = chain_quantity,
@@ -452,7 +452,7 @@ OrderId OrderTracker::on_response(const EngineResponse& response) {
       erase_order(*order);
     }
     if (message.outcome == Outcome::kReplaced) {
-      if (const Order* const original = orders_.find(message.original_order_id)) {
+      if (const Order* const original = orders_.find(message.get_original_order_id())) {
         erase_order(*original);
       }
     }
@@ -486,7 +486,7 @@ inline void OrderTracker::on_request_answered(const EngineResponse& response, Us
 // A replacement's first response is kReplaced, kRejected or kIgnored.
 inline bool OrderTracker::on_replace_answered(Order& order, const OrderResponse& response) {
   order.is_pending_replacement = false;
-  if (Order* const original = orders_.find(response.original_order_id)) {
+  if (Order* const original = orders_.find(response.get_original_order_id())) {
     --original->pending_replace_count;
   }
   if (--pending_replace_count_ == 0) {
@@ -502,7 +502,7 @@ inline ClientReport OrderTracker::describe_order(ReportType type, const Order& o
                                                  std::uint64_t reference, WallTime time) const {
   return {.type = type,
           .side = order.side,
-          .time_in_force = order.time_in_force,
+          .time_in_force = order.policy.get_time_in_force(),
           .time = time,
           .order_id = order.id,
           .quantity = order.open_quantity,
@@ -529,7 +529,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       break;
     case Outcome::kReplaced:
       report.type = ReportType::kReplaced;
-      report.original_order_id = message.original_order_id;
+      report.original_order_id = message.get_original_order_id();
       order.executed_quantity += order.open_quantity - message.quantity;  // Raced the replace.
       order.open_quantity = message.quantity;
       break;
@@ -540,7 +540,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       break;
     case Outcome::kExecuted:
       report.type = ReportType::kExecuted;
-      report.price = message.price;
+      report.price = message.get_price();
       order.open_quantity -= message.quantity;
       order.executed_quantity += message.quantity;
       break;

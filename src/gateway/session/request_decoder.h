@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "gateway/client_messages.h"
 #include "wire/ouch_messages.h"
@@ -15,6 +16,11 @@ namespace kestrel::gateway {
          side == Side::kSellShortExempt;
 }
 
+/// `request` is an Enter Order or a Replace Order. Returns std::nullopt for an unsupported value.
+[[nodiscard]] std::optional<ExecutionPolicy> decode_policy(const auto& request) {
+  return ExecutionPolicy::from_time_in_force(request.time_in_force);
+}
+
 /// Checks the fields that Enter Order and Replace Order share.
 template <typename Request>
 [[nodiscard]] RejectReason validate_terms(const Request& request) {
@@ -24,8 +30,7 @@ template <typename Request>
   if (request.price == 0 || request.price > to_underlying(kMaxPrice)) {
     return RejectReason::kInvalidPrice;
   }
-  if (request.time_in_force != TimeInForce::kDay &&
-      request.time_in_force != TimeInForce::kImmediateOrCancel) {
+  if (!decode_policy(request)) {
     return RejectReason::kUnsupportedTimeInForce;
   }
   if (request.display != 'Y' && request.display != 'A') {
@@ -59,7 +64,7 @@ template <typename Request>
 [[nodiscard]] inline ClientRequest convert_request(const ouch::EnterOrder& request) {
   return {.type = RequestType::kEnter,
           .side = request.side,
-          .time_in_force = request.time_in_force,
+          .policy = decode_policy(request).value_or(ExecutionPolicy{}),
           .invalid_reason = validate_enter(request),
           .requests_commit_time = request.requests_commit_time,
           .order_id = request.order_id,
@@ -72,7 +77,7 @@ template <typename Request>
 [[nodiscard]] inline ClientRequest convert_request(const ouch::ReplaceOrder& request) {
   return {.type = RequestType::kReplace,
           .side = request.unchanged_side.value_or(Side{}),
-          .time_in_force = request.time_in_force,
+          .policy = decode_policy(request).value_or(ExecutionPolicy{}),
           .invalid_reason = validate_terms(request),
           .order_id = request.order_id,
           .original_order_id = request.original_order_id,

@@ -22,7 +22,8 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
     order.reserve_price = Price{price + (is_buy(side) ? 0 : step * draw_below(6))};
     order.instrument_id = static_cast<InstrumentId>(3 * draw_below(2));
     order.self_trade_prevention = static_cast<SelfTradePrevention>(draw_below(3));
-    order.is_immediate_or_cancel = draw_below(6) == 0;
+    order.policy =
+        draw_below(6) == 0 ? ExecutionPolicy::make_immediate_or_cancel() : ExecutionPolicy{};
     return order;
   }
 
@@ -74,7 +75,7 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
       if (response.outcome == Outcome::kExecuted || response.outcome == Outcome::kCanceled) {
         reports.push_back(NaiveBook::format_report(
             response.account_id, response.order_id, response.quantity,
-            response.outcome == Outcome::kExecuted ? response.price : Price{}));
+            response.outcome == Outcome::kExecuted ? response.get_price() : Price{}));
       }
     }
     ASSERT_EQ(completion_count, 1);

@@ -105,7 +105,7 @@ class EngineTest : public testing::Test {
       case Outcome::kReplaced:
         return "replaced";
       case Outcome::kExecuted:
-        return fmt::format("executed@{}", response.price);
+        return fmt::format("executed@{}", response.get_price());
       case Outcome::kCanceled:
         return fmt::format("canceled:{}", static_cast<char>(+response.code));
       case Outcome::kRejected:

@@ -208,18 +208,19 @@ TEST_F(EngineTest, ModifyAndPartialCancelKeepPriority) {
   EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 0U);
 }
 
-TEST_F(EngineTest, FenceReplyEstimatesTheRequestsOfTheLastSecond) {
+TEST_F(EngineTest, FenceReplyOfEarlierRulesEstimatesTheRequestsOfTheLastSecond) {
+  engine_->set_rule_version(RuleVersion::kViewGaps);
   log_time_ = LogTime{10'900ms};
   send_stamp(0);
   for (std::uint32_t order_id = 1; order_id <= 100; ++order_id) {
     send_message(make_order(0, order_id, Side::kBuy, 1, 100));
     send_message(CancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{order_id}});
   }
-  EXPECT_EQ(fence_account(0).recent_request_count, 100U);
+  EXPECT_EQ(fence_account(0).superseded_request_count, 100U);
   log_time_ = LogTime{11'250ms};
-  EXPECT_EQ(fence_account(0).recent_request_count, 75U);
+  EXPECT_EQ(fence_account(0).superseded_request_count, 75U);
   log_time_ = LogTime{12s};
-  EXPECT_EQ(fence_account(0).recent_request_count, 0U);
+  EXPECT_EQ(fence_account(0).superseded_request_count, 0U);
 }
 
 TEST_F(EngineTest, KillFenceCancelsOrdersOnlyOfEarlierEpochsAndGrantsNothing) {

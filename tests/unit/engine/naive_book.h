@@ -102,7 +102,7 @@ class NaiveBook {
   void match_order(NaiveOrder taker) {
     while (taker.terms.quantity > 0) {
       NaiveOrder* maker = find_best_maker(taker.terms);
-      if (maker == nullptr && !taker.terms.is_immediate_or_cancel) {
+      if (maker == nullptr && taker.terms.policy == ExecutionPolicy{}) {
         orders_.push_back(taker);
         return;
       }

@@ -797,6 +797,36 @@ TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
   EXPECT_EQ(events_.back().type, EventType::kMarketChanged);
 }
 
+TEST_F(SequencerTest, RetryByAnotherOperatorIsADuplicate) {
+  AdminRequest request{
+      .request_id = RequestId{1},
+      .operator_id = OperatorId{7},
+      .event = make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{1}})};
+  send_message(kAdmin, request);
+  EXPECT_FALSE(take_reply().is_duplicate);
+  request.operator_id = OperatorId{8};
+  send_message(kAdmin, request);
+  const AdminReply reply = take_reply();
+  EXPECT_EQ(reply.status, RequestStatus::kOk);
+  EXPECT_TRUE(reply.is_duplicate);
+}
+
+TEST_F(SequencerTest, UnsupportedFieldOfAnAdminRequestIsRefused) {
+  send_message(kAdmin, AdminRequest{.request_id = RequestId{1},
+                                    .reserved = {1},
+                                    .event = make_event(EventType::kDeposit, kAccount,
+                                                        Transfer{.amount = Money{1}})});
+  EXPECT_EQ(take_reply().status, RequestStatus::kInvalidArgument);
+  const Instrument instrument =
+      sequencer_->get_state().get_reference_data().get_instruments().front();
+  send_message(kAdmin, AdminRequest{.instrument_change = InstrumentChange{9},
+                                    .request_id = RequestId{2},
+                                    .event = make_event(EventType::kInstrumentChanged, kNoAccount,
+                                                        instrument)});
+  EXPECT_EQ(take_reply().status, RequestStatus::kInvalidArgument);
+  EXPECT_TRUE(events_.empty());
+}
+
 TEST_F(SequencerTest, TradingEndsBeforeTheSequencesRunOut) {
   ByteBuffer checkpoint = serialize_state(*sequencer_);
   const Sequence last_sequence{get_generation_base(1) - ExchangeState::kReservedSequenceCount - 3};
