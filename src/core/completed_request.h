@@ -32,7 +32,8 @@ enum class RequestStatus : std::uint8_t {
   kSequencesExhausted,
   kUnconfirmed,  // Committed, but an engine has yet to apply it. A final reply follows.
   kRepeatedDayStart,
-  kConflict,  // See ConditionalLoginRequest.
+  kConflict,    // See ConditionalLoginRequest.
+  kSuperseded,  // An action with a later issue time has changed the same setting.
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

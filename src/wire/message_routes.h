@@ -3,7 +3,9 @@
 #include <string>
 
 #include "core/node_id.h"
+#include "wire/admin_messages.h"
 #include "wire/event_definitions.h"
+#include "wire/login_messages.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 #include "wire/superseded_messages.h"
@@ -40,14 +42,15 @@ using SequencerToEngine = MessageList<EngineCommand>;
 
 using EngineToSequencer = MessageList<Trade, CommandApplied>;
 using GatewayToSequencer =
-    MessageList<AcquireRequest, LoginAcquireRequest, TokenAcquireRequest, WithdrawalDecision>;
-using AdminToSequencer = MessageList<AdminRequest>;
+    MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
+                TokenAcquireRequest, WithdrawalDecision>;
+using AdminToSequencer = MessageList<AdminRequest, OrderedAdminRequest, ActionTimeRequest>;
 
 using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
                                     CredentialReply, OrderIdReply, SupersededOrderResponse>;
-using SequencerToGateway =
-    MessageList<AcquireReply, TokenAcquireReply, WithdrawalRequest, AdminReply>;
-using SequencerToAdmin = MessageList<AdminReply>;
+using SequencerToGateway = MessageList<ConditionalLoginReply, AcquireReply, TokenAcquireReply,
+                                       WithdrawalRequest, AdminReply>;
+using SequencerToAdmin = MessageList<AdminReply, ActionTimeReply>;
 
 /// Returns the messages that a group of the role `receiver` takes from `sender`.
 [[nodiscard]] const MessageSizes& get_input_sizes(Role sender, Role receiver);

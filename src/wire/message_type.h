@@ -56,6 +56,14 @@ enum class MessageType : std::uint8_t {
   kOrderIdReply,
   kEnterRequest,
   kOrderResponse,
+  // Gateway to sequencer, and back.
+  kConditionalLoginRequest,
+  kConditionalLoginReply,
+  kRenewalRequest,
+  // Admin node to sequencer, and back.
+  kOrderedAdminRequest,
+  kActionTimeRequest,
+  kActionTimeReply,
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

@@ -53,6 +53,8 @@ const char* describe_status(RequestStatus status) {
       return "the login already has the account";
     case RequestStatus::kConflict:
       return "another login has taken the account meanwhile";
+    case RequestStatus::kSuperseded:
+      return "a later action may have changed the same setting, so this one was not applied";
   }
   return "unknown status";
 }

@@ -138,6 +138,18 @@ Json describe_fields(const AcquireRequest& request) {
           {"expected_epoch", request.expected_epoch}};
 }
 
+Json describe_fields(const ConditionalLoginRequest& request) {
+  return {{"type", "login"},
+          {"account_id", request.account_id},
+          {"max_sequence", request.max_sequence}};
+}
+
+Json describe_fields(const RenewalRequest& request) {
+  return {{"type", "renewal"},
+          {"account_id", request.account_id},
+          {"expected_epoch", request.expected_epoch}};
+}
+
 Json describe_fields(const LoginAcquireRequest& request) {
   return describe_fields(request.acquire);
 }
@@ -162,6 +174,12 @@ Json describe_fields(const AnyVersion<AdminRequest, v1::AdminRequest> auto& requ
           {"request_key", format_request_key(static_cast<RequestId>(request.request_id))},
           {"event", describe_event(convert_event(request.event))}};
 }
+
+Json describe_fields(const OrderedAdminRequest& ordered) {
+  return describe_fields(ordered.request);
+}
+
+Json describe_fields(const ActionTimeRequest& /*request*/) { return {{"type", "action_time"}}; }
 
 template <typename Message, typename... OtherMessages>
 Json describe_one_of(Bytes message) {

@@ -124,7 +124,9 @@ TEST_P(SlicePropertyTest, OutputAndStateDoNotDependOnTheSliceSize) {
     const bool is_command = draw_below(15) == 0;
     const NodeId peer = is_command ? kSequencer : (account % 2 == 0 ? kGatewayA : kGatewayB);
     ByteBuffer messages;
-    append_value(messages, Stamp{.sequence = Sequence{sequence}});
+    if (!is_command) {
+      append_value(messages, Stamp{.sequence = Sequence{sequence}});
+    }
     for (std::uint32_t count = 1 + draw_below(is_command ? 3 : 40); count > 0; --count) {
       if (is_command) {
         EngineCommand command{.event = draw_event()};
