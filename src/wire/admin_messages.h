@@ -1,7 +1,10 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
+#include <string_view>
+#include <vector>
 
 #include "wire/sequencer_messages.h"
 
@@ -35,5 +38,45 @@ struct OrderedAdminRequest {
   WallTime issue_time = WallTime::max();
   AdminRequest request;
 };
+
+/// Identifies one attempt of a kill, by the fields of its AdminRequest.
+struct AuditRowKey {
+  RequestId request_id{};
+  std::uint64_t request_id_high = 0;
+  std::uint32_t attempt_id = 0;
+  std::uint32_t padding = 0;
+
+  auto operator<=>(const AuditRowKey&) const = default;
+};
+
+/// The parts of a kill's audit row precede its request on the channel, so they commit no later.
+struct AuditRowPart {
+  MessageType type = MessageType::kAuditRowPart;
+  Flag is_last = false;
+  std::uint8_t size = 0;  // Of the used part of `text`.
+  std::uint8_t padding = 0;
+  std::uint32_t offset = 0;  // Within the row.
+  AuditRowKey key;
+  std::array<char, 216> text{};
+};
+
+/// An admin node has synced the row, so the sequencer drops it.
+struct AuditRowRelease {
+  MessageType type = MessageType::kAuditRowRelease;
+  std::array<std::uint8_t, 7> padding{};
+  AuditRowKey key;
+};
+
+/// Returns no part for an empty `row`.
+[[nodiscard]] inline std::vector<AuditRowPart> split_audit_row(AuditRowKey key,
+                                                               std::string_view row) {
+  std::vector<AuditRowPart> parts;
+  for (std::uint32_t offset = 0; offset < row.size(); offset += parts.back().size) {
+    AuditRowPart& part = parts.emplace_back(AuditRowPart{.offset = offset, .key = key});
+    part.size = static_cast<std::uint8_t>(row.copy(part.text.data(), part.text.size(), offset));
+    part.is_last = offset + part.size == row.size();
+  }
+  return parts;
+}
 
 }  // namespace kestrel

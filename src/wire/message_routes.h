@@ -44,7 +44,8 @@ using EngineToSequencer = MessageList<Trade, CommandApplied>;
 using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;
-using AdminToSequencer = MessageList<AdminRequest, OrderedAdminRequest, ActionTimeRequest>;
+using AdminToSequencer = MessageList<AdminRequest, OrderedAdminRequest, ActionTimeRequest,
+                                     AuditRowPart, AuditRowRelease>;
 
 using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
                                     CredentialReply, OrderIdReply, SupersededOrderResponse>;

@@ -64,6 +64,8 @@ enum class MessageType : std::uint8_t {
   kOrderedAdminRequest,
   kActionTimeRequest,
   kActionTimeReply,
+  kAuditRowPart,
+  kAuditRowRelease,
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

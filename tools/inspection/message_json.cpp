@@ -181,6 +181,15 @@ Json describe_fields(const OrderedAdminRequest& ordered) {
 
 Json describe_fields(const ActionTimeRequest& /*request*/) { return {{"type", "action_time"}}; }
 
+Json describe_fields(const AuditRowPart& part) {
+  return {{"type", "audit_row_part"}, {"request_key", format_request_key(part.key.request_id)}};
+}
+
+Json describe_fields(const AuditRowRelease& release) {
+  return {{"type", "audit_row_release"},
+          {"request_key", format_request_key(release.key.request_id)}};
+}
+
 template <typename Message, typename... OtherMessages>
 Json describe_one_of(Bytes message) {
   if (to_underlying(kestrel::get_message_type(message)) == to_underlying(Message{}.type)) {
