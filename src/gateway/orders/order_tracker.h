@@ -140,6 +140,7 @@ class OrderTracker {
   }
   [[nodiscard]] RequestPosition get_oldest_position() const { return bound_.get_oldest_position(); }
 
+  [[nodiscard]] const AccountContext& get_context() const { return context_; }
   [[nodiscard]] AccountId get_account_id() const { return account_id_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] const ClientAddress& get_client() const { return client_; }

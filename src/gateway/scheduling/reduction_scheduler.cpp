@@ -1,9 +1,6 @@
-// The part of Account that applies Cancels, Modifys and Mass Cancels: in their turn, or ahead of
-// held requests whose outcomes they cannot change.
+#include "gateway/scheduling/reduction_scheduler.h"
 
 #include <set>
-
-#include "gateway/account/account.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -12,45 +9,37 @@ constexpr std::size_t kMaxBroadcastReductionCount = 1024;  // Each goes to every
 
 }  // namespace
 
-void Account::decide_reduction(const ClientRequest& request) {
-  if (!apply_reduction(request, orders_.get_oldest_position()) && unrestated_engines_.any())
-      [[unlikely]] {
-    defer_reduction(request);
-  }
-}
+ReductionScheduler::ReductionScheduler(const OwnershipState& ownership, OrderIdSeries& ids,
+                                       OrderTracker& orders, HoldQueue& holds,
+                                       ConflictIndex& conflicts)
+    : context_{orders.get_context()},
+      ownership_{ownership},
+      ids_{ids},
+      orders_{orders},
+      holds_{holds},
+      conflicts_{conflicts} {}
 
-// OUCH ignores a malformed reduction, and that of an order that is gone.
-bool Account::apply_reduction(const ClientRequest& request, RequestPosition position) {
-  if (request.invalid_reason != RejectReason{}) [[unlikely]] {
-    return true;
-  }
-  // Earlier reductions of a restated order are applied with its engine's fence reply.
-  if (state_ != AccountState::kActive && find_restated_order(request.order_id) == nullptr)
-      [[unlikely]] {
-    return false;
-  }
-  return orders_.reduce_order({request.order_id, request.quantity, position, request.side});
-}
-
-void Account::defer_reduction(const ClientRequest& request) {
+void ReductionScheduler::defer_reduction(const ClientRequest& request) {
   if (!holds_.defer_reduction(request)) {
-    get_client().send_report({.type = ReportType::kAborted});  // OUCH cannot reject a cancel.
+    orders_.get_client().send_report(
+        {.type = ReportType::kAborted});  // OUCH cannot reject a cancel.
   }
 }
 
-void Account::apply_deferred_reductions(EngineId engine_id) {
+void ReductionScheduler::apply_deferred_reductions(EngineId engine_id) {
   holds_.apply_deferred_reductions([&](const ClientRequest& request) {
     if (request.type == RequestType::kMassCancel) {
       return continue_mass_cancel(request, EngineSet{}.set(to_underlying(engine_id)));
     }
-    return apply_reduction(request, orders_.get_oldest_position()) || unrestated_engines_.none();
+    return apply_reduction(ownership_, orders_, request, orders_.get_oldest_position()) ||
+           ownership_.are_all_restated();
   });
 }
 
 // The reductions stay deferred, so that their orders record them; the second copy has no effect.
 // That is false for two Modifys of one order, and a Mass Cancel may yet prove to be a resend.
-void Account::broadcast_deferred_reductions() {
-  if (state_ != AccountState::kFencing) {
+void ReductionScheduler::broadcast_deferred_reductions() {
+  if (ownership_.get_state() != AccountState::kFencing) {
     return;
   }
   std::set<OrderId> modified_ids;
@@ -60,27 +49,28 @@ void Account::broadcast_deferred_reductions() {
       return;
     }
     for (std::size_t index = 0; index < context_.engines.size(); ++index) {
-      if (request.invalid_reason == RejectReason{} && unrestated_engines_[index] &&
-          !context_.engines[index].has_waiting_fence(get_id())) {
+      if (request.invalid_reason == RejectReason{} && ownership_.get_unrestated_engines()[index] &&
+          !context_.engines[index].has_waiting_fence(orders_.get_account_id())) {
         orders_.send_unrestated_reduction(static_cast<EngineId>(index), request);
       }
     }
   }
 }
 
-void Account::discard_deferred_reductions(RejectReason reason) {
+void ReductionScheduler::discard_deferred_reductions(RejectReason reason) {
   holds_.apply_deferred_reductions([&](const ClientRequest& request) {
     if (request.type == RequestType::kMassCancel) {
-      send_reject(request, reason);
+      OrderIdSeries::send_reject(request, reason, orders_);
     }
     return true;
   });
 }
 
-bool Account::try_early_reduction(const ClientRequest& request, RequestPosition position) {
-  const Order* const order = find_restated_order(request.order_id);
+bool ReductionScheduler::try_early_reduction(const ClientRequest& request,
+                                             RequestPosition position) {
+  const Order* const order = find_restated_order(ownership_, orders_, request.order_id);
   if (order == nullptr) {
-    return unrestated_engines_.none() && !conflicts_.is_order_named(request.order_id);
+    return ownership_.are_all_restated() && !conflicts_.is_order_named(request.order_id);
   }
   if (has_conflict(*order) && order->get_uncanceled_quantity() > 0) {
     holds_.add_blocked_reduction(position, context_.now.monotonic);
@@ -89,10 +79,10 @@ bool Account::try_early_reduction(const ClientRequest& request, RequestPosition 
   if (order->is_pending_replacement && conflicts_.is_order_named(order->id)) {
     return false;  // If the Replace is ignored, a held request can reuse its id.
   }
-  return apply_reduction(request, position);
+  return apply_reduction(ownership_, orders_, request, position);
 }
 
-void Account::retry_reductions(OrderId order_id) {
+void ReductionScheduler::retry_reductions(OrderId order_id) {
   for (HeldRequest* held = conflicts_.find_first_reduction(order_id);
        held != nullptr && try_early_reduction(held->request, held->position);
        held = conflicts_.find_first_reduction(order_id)) {
@@ -101,66 +91,63 @@ void Account::retry_reductions(OrderId order_id) {
   }
 }
 
-bool Account::has_conflict(const Order& order) const {
+bool ReductionScheduler::has_conflict(const Order& order) const {
   return conflicts_.has_conflict(order.id, get_book_side(order), order.price);
 }
 
-const Order* Account::find_restated_order(OrderId order_id) const {
-  const Order* const order = orders_.find_order(order_id);
-  return order != nullptr && !unrestated_engines_[to_underlying(order->engine_id)] ? order
-                                                                                   : nullptr;
-}
-
-BookSide Account::get_book_side(const Order& order) const {
+BookSide ReductionScheduler::get_book_side(const Order& order) const {
   return {context_.reference_data.find_instrument(order.instrument_id)->symbol, is_buy(order.side)};
 }
 
-Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
-  if (state_ == AccountState::kMoved) {
-    return reject_request(request, move_reject_reason_);
+bool ReductionScheduler::decide_mass_cancel(const ClientRequest& request) {
+  if (ownership_.is_moved()) {
+    ids_.reject_request(request, ownership_.get_move_reject_reason(), orders_);
+    return true;
   }
-  if (unrestated_engines_.any() && !are_engines_overdue_) {
-    return HoldReason::kLogin;  // It may yet prove to be a resend.
+  if (!ownership_.are_all_restated() && !ownership_.are_engines_overdue()) {
+    return false;  // It may yet prove to be a resend.
   }
   const auto filter = resolve_filter(request);
-  if (!filter || !is_valid_order_id(request.order_id)) {
-    return reject_request(request, filter ? RejectReason::kInvalidOrderId : filter.error());
+  if (!filter || !ids_.is_valid_id(request.order_id, orders_)) {
+    ids_.reject_request(request, filter ? RejectReason::kInvalidOrderId : filter.error(), orders_);
+    return true;
   }
-  use_order_id(request.order_id);
-  if (unrestated_engines_.none()) {
+  ids_.use_id(request.order_id, orders_);
+  if (ownership_.are_all_restated()) {
     orders_.start_mass_cancel(request, *filter);
   } else {
     finish_or_defer_mass_cancel(request);
   }
-  return HoldReason::kNone;
+  return true;
 }
 
-void Account::finish_or_defer_mass_cancel(const ClientRequest& request) {
+void ReductionScheduler::finish_or_defer_mass_cancel(const ClientRequest& request) {
   if (!continue_mass_cancel(request, context_.get_all_engines())) {
     defer_reduction(request);
   }
 }
 
 // It has taken effect at some engine, so it is confirmed even if another has seen its id.
-bool Account::continue_mass_cancel(const ClientRequest& request, EngineSet engines) {
+bool ReductionScheduler::continue_mass_cancel(const ClientRequest& request, EngineSet engines) {
   engines &= select_mass_cancel_engines(request.order_id);
   orders_.cancel_known_orders(
       resolve_filter(request).value(), orders_.get_oldest_position(),
       [&](const Order& order) { return engines[to_underlying(order.engine_id)]; });
-  if (unrestated_engines_.any()) {
+  if (!ownership_.are_all_restated()) {
     return false;
   }
   orders_.confirm_mass_cancel(request);
   return true;
 }
 
-void Account::start_early_mass_cancel(HeldRequest& held) {
+void ReductionScheduler::start_early_mass_cancel(HeldRequest& held) {
   const ClientRequest& request = held.request;
   const auto filter = resolve_filter(request);
-  const bool is_id_unused =
-      request.order_id > std::max(get_highest_sent_id(), conflicts_.get_highest_order_id()) &&
-      is_valid_order_id(request.order_id) && (unrestated_engines_.none() || are_engines_overdue_);
-  if (!filter || !(is_id_unused || held.has_started) || state_ == AccountState::kMoved) {
+  const bool is_id_unused = request.order_id > std::max(ids_.get_highest_sent_id(orders_),
+                                                        conflicts_.get_highest_order_id()) &&
+                            ids_.is_valid_id(request.order_id, orders_) &&
+                            (ownership_.are_all_restated() || ownership_.are_engines_overdue());
+  if (!filter || !(is_id_unused || held.has_started) || ownership_.is_moved()) {
     return;
   }
   if (conflicts_.is_mass_cancel_covered(request)) {  // A scan could cancel nothing.
@@ -184,15 +171,16 @@ void Account::start_early_mass_cancel(HeldRequest& held) {
   });
 }
 
-EngineSet Account::select_mass_cancel_engines(OrderId order_id) const {
+EngineSet ReductionScheduler::select_mass_cancel_engines(OrderId order_id) const {
   EngineSet engines;
-  for (std::size_t index = 0; const FenceReply& reply : first_fence_replies_) {
-    engines[index++] = reply.day_number != day_number_ || reply.highest_order_id < order_id;
+  for (std::size_t index = 0; const FenceReply& reply : ownership_.get_first_replies()) {
+    engines[index++] =
+        reply.day_number != ownership_.get_day_number() || reply.highest_order_id < order_id;
   }
-  return engines & ~unrestated_engines_;
+  return engines & ~ownership_.get_unrestated_engines();
 }
 
-tl::expected<OrderFilter, RejectReason> Account::resolve_filter(
+tl::expected<OrderFilter, RejectReason> ReductionScheduler::resolve_filter(
     const ClientRequest& request) const {
   if (request.invalid_reason != RejectReason{}) {
     return tl::unexpected{request.invalid_reason};

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "gateway/account/account_context.h"
+#include "gateway/ownership/kill_fence.h"
+
+namespace kestrel::gateway {
+
+enum class AccountState : std::uint8_t {
+  kAcquiring,  // Waiting for the sequencer to grant an epoch.
+  kFencing,    // Waiting for fence replies or the ledger.
+  kActive,     // The only state in which the gateway approves a spend.
+  kKilled,     // The sequencer holds the epoch until reinstatement.
+  kMoved,      // Another session owns the account. Final.
+};
+
+/// How far one session has taken over one account: the grant, the fence replies and the ledger.
+class OwnershipState {
+ public:
+  explicit OwnershipState(const AccountContext& context);
+
+  /// Fences every engine with the granted epoch of `request`.
+  void start_epoch(const FenceRequest& request);
+  /// Records the first reply of `engine_id` to any fence. Returns when the engine made it, by this
+  /// gateway's clock.
+  MonotonicTime add_first_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
+  /// `engine_id` has replied to the fence of the current epoch.
+  void mark_fenced(EngineId engine_id) {
+    takeover_->unfenced_engines.reset(to_underlying(engine_id));
+  }
+  void on_ledger_loaded() { has_ledger_ = true; }
+  void on_order_restated() { takeover_->progress_time = get_time(); }
+  /// Returns true if the state has become kActive.
+  [[nodiscard]] bool activate_if_complete();
+  /// `state` is kAcquiring, kKilled or kMoved. The ledger is exact at `ledger_sequence`.
+  void deactivate(AccountState state, Sequence ledger_sequence);
+  /// The final ledger of a killed account is exact at `sequence` too.
+  void raise_ledger_sequence(Sequence sequence) {
+    takeover_->deactivation_sequence = std::max(takeover_->deactivation_sequence, sequence);
+  }
+  /// Returns true once, when are_engines_overdue becomes true.
+  [[nodiscard]] bool update_overdue_engines();
+
+  void mark_epoch_stale() { is_epoch_stale_ = true; }
+  /// Precedes a move that may be for a withdrawal, so that no reject claims another session.
+  void mark_move_unconfirmed() { move_reject_reason_ = RejectReason::kUnavailable; }
+  /// The account was killed at `time` or later.
+  void confirm_kill(MonotonicTime time) { takeover_->kill_confirmation_time = time; }
+  void set_day_number(std::uint32_t day_number) { takeover_->day_number = day_number; }
+  void set_prior_epoch(Epoch epoch) { takeover_->prior_epoch = epoch; }
+
+  [[nodiscard]] AccountState get_state() const { return state_; }
+  [[nodiscard]] bool is_active() const { return state_ == AccountState::kActive; }
+  [[nodiscard]] bool is_killed() const { return state_ == AccountState::kKilled; }
+  [[nodiscard]] bool is_moved() const { return state_ == AccountState::kMoved; }
+  /// Returns whether the ledger is exact at the stream's applied sequence.
+  [[nodiscard]] bool has_ledger() const { return has_ledger_; }
+  /// Returns whether an engine has rejected the current epoch.
+  [[nodiscard]] bool is_epoch_stale() const { return is_epoch_stale_; }
+  [[nodiscard]] RejectReason get_move_reject_reason() const { return move_reject_reason_; }
+  /// A gateway does not see a killed account's events, so a request is refused only once the
+  /// sequencer has confirmed that no reinstatement preceded its `arrival_time`.
+  [[nodiscard]] bool was_killed_at(MonotonicTime arrival_time) const {
+    return is_killed() && arrival_time <= takeover_->kill_confirmation_time;
+  }
+
+  /// Returns the engines that have not replied to the fence of the current epoch.
+  [[nodiscard]] EngineSet get_unfenced_engines() const { return takeover_->unfenced_engines; }
+  /// Returns the engines that have not replied to any fence, so that their orders are unknown.
+  [[nodiscard]] EngineSet get_unrestated_engines() const { return takeover_->unrestated_engines; }
+  [[nodiscard]] bool is_restated(EngineId engine_id) const {
+    return !get_unrestated_engines()[to_underlying(engine_id)];
+  }
+  [[nodiscard]] bool are_all_restated() const { return get_unrestated_engines().none(); }
+  /// See kFenceReplyTimeout.
+  [[nodiscard]] bool are_engines_overdue() const { return takeover_->are_engines_overdue; }
+  /// Returns each engine's reply to the first fence. A missing one has epoch 0.
+  [[nodiscard]] std::span<const FenceReply> get_first_replies() const {
+    return takeover_->first_replies;
+  }
+
+  /// Returns the newest day that the stream or a fence reply has shown.
+  [[nodiscard]] std::uint32_t get_day_number() const { return takeover_->day_number; }
+  [[nodiscard]] Epoch get_first_epoch() const { return takeover_->first_epoch; }
+  /// Absent if the sequencer has sent none.
+  [[nodiscard]] std::optional<Epoch> get_prior_epoch() const { return takeover_->prior_epoch; }
+  /// Returns a sequence at which the ledger was exact when the stream stopped applying.
+  [[nodiscard]] Sequence get_deactivation_sequence() const {
+    return takeover_->deactivation_sequence;
+  }
+  [[nodiscard]] MonotonicTime get_activation_time() const { return takeover_->activation_time; }
+  /// Returns the time of the takeover's start, its grant or its newest restated order.
+  [[nodiscard]] MonotonicTime get_progress_time() const { return takeover_->progress_time; }
+  [[nodiscard]] KillFence& get_kill_fence() { return takeover_->kill_fence; }
+  [[nodiscard]] const KillFence& get_kill_fence() const { return takeover_->kill_fence; }
+
+ private:
+  /// No order of an active account reads these, so they are not in the Account's first cache line.
+  struct Takeover {
+    const AccountContext& context;
+    MonotonicTime fence_time = context.now.monotonic;  // Before the fences, that of the login.
+    MonotonicTime progress_time = context.now.monotonic;
+    MonotonicTime activation_time;
+    MonotonicTime overdue_time = MonotonicTime::max();
+    MonotonicTime kill_confirmation_time;
+    bool are_engines_overdue = false;
+    std::uint32_t day_number = context.reference_data.get_market_state().day_number;
+    Epoch first_epoch{};
+    std::optional<Epoch> prior_epoch;
+    Sequence deactivation_sequence{};
+    EngineSet unfenced_engines;
+    EngineSet unrestated_engines = context.get_all_engines();
+    std::vector<FenceReply> first_replies = std::vector<FenceReply>(context.engines.size());
+    KillFence kill_fence;
+  };
+
+  [[nodiscard]] MonotonicTime get_time() const { return takeover_->context.now.monotonic; }
+
+  AccountState state_ = AccountState::kAcquiring;
+  bool has_ledger_ = false;
+  bool is_epoch_stale_ = false;
+  RejectReason move_reject_reason_ = RejectReason::kStaleEpoch;
+  std::unique_ptr<Takeover> takeover_;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/orders/order_tracker.h"
+#include "gateway/risk/exposure.h"
+#include "gateway/risk/order_checks.h"
+#include "gateway/risk/reservation.h"
+#include "gateway/scheduling/rate_limiter.h"
+#include "stream/account_ledger.h"
+
+namespace kestrel::gateway {
+
+/// One account's balance, exposure and limits. It answers whether a request fits, in request order,
+/// and is the only class that reserves or releases an amount. `orders` is always the account's.
+class RiskCheck {
+ public:
+  /// Checks what does not depend on the account's other orders. Returns RejectReason{} instead of
+  /// an empty optional, which GCC would pass through the stack.
+  [[nodiscard]] RejectReason check_terms(const OrderTerms& terms,
+                                         const Instrument& instrument) const {
+    if (const auto reason = check_instrument_rules(terms, instrument)) {
+      return *reason;
+    }
+    return check_account_limits(terms, instrument.id, ledger_).value_or(RejectReason{});
+  }
+
+  // These two return std::nullopt if the request does not fit now.
+
+  [[nodiscard]] std::optional<Reservation> fit_enter(const OrderTerms& terms,
+                                                     const Instrument& instrument,
+                                                     const OrderTracker& orders) const {
+    const AccountLimits& limits = ledger_.limits;
+    if (limits.max_open_orders != 0 && get_order_count_in_order(orders) >= limits.max_open_orders) {
+      return std::nullopt;
+    }
+    return compute_reservation(terms, compute_max_sell_price(instrument, terms.quantity, limits),
+                               get_available_in_order(orders));
+  }
+  /// `order` replaces `old_terms`, and its chain has `chain_quantity`.
+  [[nodiscard]] std::optional<Reservation> fit_replace(const OrderTerms& old_terms,
+                                                       const Order& order, Quantity chain_quantity,
+                                                       const Instrument& instrument,
+                                                       const OrderTracker& orders) const {
+    const Price max_sell_price =
+        order.may_take_liquidity
+            ? compute_max_sell_price(instrument, chain_quantity, ledger_.limits)
+            : order.price;
+    return compute_replace_reservation(old_terms, {order.side, order.price, order.open_quantity},
+                                       max_sell_price, get_available_in_order(orders));
+  }
+
+  /// `required` does not fit now. Returns a reason only if it cannot fit in request order: once
+  /// every earlier request has taken effect, and no later one has.
+  [[nodiscard]] std::optional<RejectReason> check_shortfall(Usage required,
+                                                            const OrderTracker& orders) const;
+
+  /// P1: the exposure includes an order before any engine can see it. Returns false, and reserves
+  /// nothing, if the message rate limit is exceeded.
+  [[nodiscard]] bool try_spend(const Reservation& reservation, MonotonicTime arrival_time) {
+    if (!rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, arrival_time)) {
+      return false;
+    }
+    exposure_.reserve(reservation.amount);
+    return true;
+  }
+  /// `amount` must come from a committed engine response.
+  void release_amount(Money amount) { exposure_.release(amount); }
+
+  /// Returns false, and reserves nothing, unless `withdrawal` fits ahead of the held requests.
+  [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal, const OrderTracker& orders);
+  /// Does nothing unless the withdrawal is reserved.
+  void release_withdrawal(RequestId request_id);
+
+  /// Counts the exposure anew. Each earlier order is in a fence reply, and each earlier withdrawal
+  /// precedes the grant or has failed.
+  void reset_exposure();
+  void add_fence_reply(MoneyCounter net_reserved) { exposure_.add_fence_reply(net_reserved); }
+  void set_ledger(const AccountLedger& ledger) { ledger_ = ledger; }
+  /// P3: returns false if `event` does not continue the ledger's chain.
+  [[nodiscard]] bool apply_event(const StreamEvent& event) {
+    return kestrel::apply_event(ledger_, event);
+  }
+  /// Follows a takeover or a change of the limits.
+  void apply_message_rate(MonotonicTime now) {
+    rate_limiter_.change_rate(ledger_.limits.max_messages_per_second, now);
+  }
+
+  [[nodiscard]] const AccountLedger& get_ledger() const { return ledger_; }
+  /// Includes what reductions have released by overtaking the held requests.
+  [[nodiscard]] Money get_available() const { return exposure_.get_available(ledger_); }
+  [[nodiscard]] Money get_reserved() const { return exposure_.get_reserved(ledger_); }
+  [[nodiscard]] bool has_withdrawals() const { return !withdrawals_.empty(); }
+  [[nodiscard]] RateLimiter& get_rate_limiter() { return rate_limiter_; }
+  [[nodiscard]] const RateLimiter& get_rate_limiter() const { return rate_limiter_; }
+
+ private:
+  // Both leave out what later reductions have released.
+  [[nodiscard]] Money get_available_in_order(const OrderTracker& orders) const {
+    return get_available() - Money{static_cast<std::int64_t>(orders.get_later_released().amount)};
+  }
+  [[nodiscard]] static std::int64_t get_order_count_in_order(const OrderTracker& orders) {
+    return orders.get_order_count() + orders.get_later_released().order_count;
+  }
+
+  // An order touches `exposure_` and the first 64 bytes of `ledger_`. See Account for their lines.
+  Exposure exposure_;
+  AccountLedger ledger_;
+  RateLimiter rate_limiter_;
+  std::vector<Transfer> withdrawals_;  // Reserved.
+};
+
+}  // namespace kestrel::gateway
