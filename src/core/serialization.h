@@ -17,8 +17,8 @@ template <typename Part>
 concept CheckpointPart =
     requires(CheckpointWriter& checkpoint, const Part& part) { part.save_state(checkpoint); };
 
-template <WireValue Value>
-  requires(!CheckpointPart<Value>)
+template <typename Value>
+  requires(!CheckpointPart<Value> && WireValue<Value>)
 void save_field(CheckpointWriter& checkpoint, const Value& value) {
   checkpoint.write_bytes(to_bytes(value));
 }
@@ -34,8 +34,8 @@ void save_field(CheckpointWriter& checkpoint, const std::vector<Value>& values) 
   save_array(checkpoint, std::span{values});
 }
 
-template <WireValue Value>
-  requires(!CheckpointPart<Value>)
+template <typename Value>
+  requires(!CheckpointPart<Value> && WireValue<Value>)
 void load_field(Bytes& checkpoint, Value& value) {
   value = load_value<Value>(checkpoint);
   checkpoint = checkpoint.subspan(sizeof(Value));
