@@ -94,9 +94,7 @@ void Adapter::poll_connection(Connection& connection) {
   }
   Session* const session = connection.get_session();
   if (session != nullptr && !connection.is_finished()) {
-    if (!must_suspend_session(connection)) {
-      session->poll_gateway();
-    }
+    session->poll_gateway();
     if (session->is_authenticated() && connection.is_authenticating() &&
         activation_time_ < kMaxActivationTimePerRound) {
       const MonotonicTime start_time = context_.runtime.read_clocks().monotonic;
@@ -113,8 +111,7 @@ void Adapter::poll_connection(Connection& connection) {
 /// A login at a gateway takes the account, so it must not start for a Logon that will be refused.
 /// Logons with different passwords do not wait for each other: a wrong one cannot block a login.
 void Adapter::start_session(Connection& connection, const LogonCredentials& credentials) {
-  const std::vector<Connection*> others = find_connections(trim_text(credentials.username));
-  for (Connection* other : others) {
+  for (Connection* other : find_connections(trim_text(credentials.username))) {
     if (other->is_serving()) {
       // The client may have closed that connection, behind input that is yet to be read.
       return other->get_socket_empty_time() >= connection.get_logon_time() + kCloseDelay
@@ -131,19 +128,6 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
     return connection.postpone_logon("too many failed logons");
   }
   connection.start_session();
-  for (Connection* other : others) {
-    if (!other->is_finished() && must_suspend_session(*other)) {
-      other->get_session()->disconnect_gateway();
-    }
-  }
-}
-
-/// The failover of a closed connection could overtake the login for a new Logon. It therefore
-/// waits, and continues to pursue its cancels if that Logon fails.
-bool Adapter::must_suspend_session(const Connection& connection) const {
-  return connection.is_closed() && std::ranges::any_of(connections_, [&](const Connection& other) {
-           return other.is_authenticating() && other.has_same_credentials(connection);
-         });
 }
 
 /// The first logon to be authenticated ends the others, whose copies of the stored state become

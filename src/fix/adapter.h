@@ -38,7 +38,6 @@ class Adapter final : public ConnectionHandler {
  private:
   void poll_connection(Connection& connection);
   void start_session(Connection& connection, const LogonCredentials& credentials);
-  [[nodiscard]] bool must_suspend_session(const Connection& connection) const;
   void activate_session(Connection& connection);
   void flush_socket(ConnectionId connection_id, Connection& connection);
   void update_metrics();

@@ -10,6 +10,7 @@ namespace kestrel::fix {
 namespace {
 
 constexpr int kMaxDeletedRowCount = 512;
+constexpr int kRequestQueue = 0;  // In `deferred_messages`, which SessionStore shares.
 
 // UserRefNums keep rising across day rolls, so that a late report of one day cannot name an order
 // of the next. A series above kRestartOrderId restarts once the engines show that it is unused.
@@ -78,46 +79,22 @@ void LoginStore::save_state() {
   });
 }
 
-void LoginStore::push_message(MessageQueue queue, const DeferredMessage& message) {
+void LoginStore::push_deferred_request(const DeferredRequest& request) {
   database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", username_,
-                              queue, message.fields, message.time);
+                              kRequestQueue, request.fields, request.arrival_time);
 }
 
-void LoginStore::delete_messages(MessageQueue queue) {
-  database_.execute_statement("DELETE FROM deferred_messages WHERE username = ? AND queue = ?",
-                              username_, queue);
-}
-
-std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
-  std::optional<DeferredMessage> message;
+std::optional<DeferredRequest> LoginStore::pop_deferred_request() {
+  std::optional<DeferredRequest> request;
   database_.query_rows(
       "DELETE FROM deferred_messages WHERE position = (SELECT min(position) FROM deferred_messages "
       "WHERE username = ? AND queue = ?) RETURNING fields, time",
       [&](SQLite::Statement& row) {
-        auto& [fields, time] = message.emplace();
-        read_columns(row, fields, time);
+        auto& [fields, arrival_time] = request.emplace();
+        read_columns(row, fields, arrival_time);
       },
-      username_, queue);
-  return message;
-}
-
-bool LoginStore::has_messages(MessageQueue queue) {
-  bool has_row = false;
-  database_.query_rows(
-      "SELECT 1 FROM deferred_messages WHERE username = ? AND queue = ? LIMIT 1",
-      [&](SQLite::Statement&) { has_row = true; }, username_, queue);
-  return has_row;
-}
-
-void LoginStore::record_takeover() {
-  if (!has_takeover()) {
-    push_message(MessageQueue::kTakeover, {});
-  }
-}
-
-void LoginStore::set_cancel_on_disconnect(bool is_enabled) {
-  delete_messages(MessageQueue::kTakeover);
-  state_.has_cancel_on_disconnect = is_enabled;
+      username_, kRequestQueue);
+  return request;
 }
 
 void LoginStore::delete_expired_rows() {

@@ -43,16 +43,10 @@ struct DayConfirmation {
   bool operator==(const DayConfirmation&) const = default;
 };
 
-/// What a connection leaves to the login's next one. The values are stored, and 2 is
-/// that of SessionStore's reports.
-enum class MessageQueue : std::uint8_t {
-  kRequests = 0,
-  kTakeover = 5,  // See LoginStore::record_takeover.
-};
-
-struct DeferredMessage {
+/// A request that a connection leaves to the login's next one.
+struct DeferredRequest {
   Message fields;
-  WallTime time;  // When a request arrived.
+  WallTime arrival_time;
 };
 
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
@@ -61,10 +55,9 @@ class LoginStore {
  public:
   LoginStore(Database& database, std::string username, WallTime now);
 
-  void push_message(MessageQueue queue, const DeferredMessage& message);
-  void delete_messages(MessageQueue queue);
-  /// Removes and returns the oldest message of `queue`.
-  [[nodiscard]] std::optional<DeferredMessage> pop_message(MessageQueue queue);
+  void push_deferred_request(const DeferredRequest& request);
+  /// Removes and returns the oldest one.
+  [[nodiscard]] std::optional<DeferredRequest> pop_deferred_request();
 
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
   /// Finds the open order whose current or pending terms have `order_id`. Closed orders are
@@ -78,11 +71,7 @@ class LoginStore {
 
   /// Returns whether the last gateway session that reconciled the orders had cancel on disconnect.
   [[nodiscard]] bool has_cancel_on_disconnect() const { return state_.has_cancel_on_disconnect; }
-  /// Also clears has_takeover.
-  void set_cancel_on_disconnect(bool is_enabled);
-  /// A gateway has ended the login's session, so another client may have its orders.
-  void record_takeover();
-  [[nodiscard]] bool has_takeover() { return has_messages(MessageQueue::kTakeover); }
+  void set_cancel_on_disconnect(bool is_enabled) { state_.has_cancel_on_disconnect = is_enabled; }
 
   /// Returns a new order of this adapter, which is not yet saved.
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
@@ -166,7 +155,6 @@ class LoginStore {
 
   [[nodiscard]] bool is_new_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                                 const DayOrigin& origin) const;
-  [[nodiscard]] bool has_messages(MessageQueue queue);
   std::vector<Order> query_orders(const char* sql, const auto&... parameters);
 
   Database& database_;

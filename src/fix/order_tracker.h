@@ -9,6 +9,7 @@
 #include "client/client_listener.h"
 #include "fix/login_store.h"
 #include "fix/reports.h"
+#include "wire/numbered_login.h"
 
 namespace kestrel::fix {
 
@@ -63,15 +64,13 @@ class OrderTracker final : public ClientListener {
   void update_order(Order& order);
 
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
-  void start_recovery();
+  void start_recovery(const soup::Grant& grant);
   void on_restated_order(const ouch::Accepted& report);
   /// Takes an end marker, before on_account_ready, or the answer to a balance query.
   void on_query_answer(const ouch::AccountQueryResponse& answer);
-  /// Repeats the pending cancels of `order_ids`, without waiting for the end of a recovery.
+  /// Repeats the pending cancels of `order_ids`, or completes their cancel on disconnect, without
+  /// waiting for the end of a recovery.
   void repeat_cancels(std::span<const OrderId> order_ids);
-  /// Completes the previous connection's cancel on disconnect for the restated `order_ids`, whose
-  /// end marker is overdue.
-  void cancel_orders_before_marker(std::span<const OrderId> order_ids);
 
   void on_accepted(const ouch::Accepted& report) override { receive_report(report); }
   void on_replaced(const ouch::Replaced& report) override { receive_report(report); }
@@ -159,8 +158,6 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool has_day_ended(const Order& order) const;
 
   // These and the Reconciliation's process_event are in order_tracker_recovery.cpp.
-  void complete_cancel_on_disconnect(const Reconciliation& reconciliation);
-  void cancel_stored_order(OrderId order_id);
   void start_reconciliation(Reconciliation& reconciliation);
   [[nodiscard]] OrderId find_highest_own_order_id(const Reconciliation& reconciliation);
   void process_missed_execution(const ouch::Executed& report, Reconciliation& reconciliation);
@@ -199,6 +196,7 @@ class OrderTracker final : public ClientListener {
   bool has_reconciled_ = false;
   bool is_awaiting_day_ = false;
   bool has_cancel_on_disconnect_ = false;
+  bool must_cancel_stored_orders_ = false;  // Until the first reconciliation.
 };
 
 }  // namespace kestrel::fix

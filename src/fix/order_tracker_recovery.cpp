@@ -48,12 +48,6 @@ std::optional<ouch::ExecutionCursor> find_start_cursor(const std::deque<ouch::Ex
   return cursor;
 }
 
-/// Without PriorEpoch, only the marker's own epoch is known not to be another client's.
-Epoch get_prior_epoch(const ouch::AccountQueryResponse& marker) {
-  const Epoch epoch = marker.account_epoch.value_or(Epoch{UINT64_MAX});
-  return marker.prior_epoch.value_or(Epoch{to_underlying(epoch) - 1});
-}
-
 /// Returns whether an order with `terms` could have had the execution `report`.
 bool is_possible_execution(const Order& order, const OrderTerms& terms,
                            const ouch::Executed& report) {
@@ -75,8 +69,14 @@ void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_v
   }
 }
 
-void OrderTracker::start_recovery() {
+void OrderTracker::start_recovery(const soup::Grant& grant) {
   recovery_ = Recovery{{.is_first = !std::exchange(has_session_, true)}};
+  // This session's fence may precede the gateway's cancel for the previous connection, and so
+  // prevent it. Orders that another client has taken since then stay open.
+  const Epoch previous_epoch = std::max(std::exchange(store_.get_granted_epoch(), grant.epoch),
+                                        store_.get_exclusive_epoch());
+  must_cancel_stored_orders_ =
+      !has_reconciled_ && store_.has_cancel_on_disconnect() && grant.prior_epoch <= previous_epoch;
 }
 
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
@@ -95,12 +95,15 @@ void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
 }
 
 void OrderTracker::repeat_cancels(std::span<const OrderId> order_ids) {
-  if (order_ids.empty() || !store_.has_pending_cancels()) {
+  if (order_ids.empty() || (!must_cancel_stored_orders_ && !store_.has_pending_cancels())) {
     return;
   }
   for (const OrderId order_id : order_ids) {
     const std::optional<Order> order = store_.find_open_order(order_id);
-    if (const auto limit = order ? order->get_open_quantity_limit() : std::nullopt) {
+    if (!order) {
+      continue;
+    }
+    if (const auto limit = must_cancel_stored_orders_ ? 0 : order->get_open_quantity_limit()) {
       output_.send_cancel(*order, *limit);
     }
   }
@@ -131,42 +134,11 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
   Reconciliation& reconciliation = recovery_->reconciliation;
   reconciliation.is_history_unavailable = outcome == RecoveryOutcome::kHistoryUnavailable;
   reconciliation.day_start_time = find_day_start_time(reconciliation.end_marker, now_, now_);
-  if (!has_reconciled_) {  // After a failover, the client library does this.
-    complete_cancel_on_disconnect(reconciliation);
-  }
   events_.emplace_back(std::make_unique<Reconciliation>(std::move(reconciliation)));
   std::ranges::move(recovery_->live_reports, std::back_inserter(events_));
   recovery_.reset();
   is_awaiting_day_ = false;
   ++barrier_count_;
-}
-
-/// This session's fence may have preceded the cancel for the previous connection, and so prevented
-/// it. Orders that another client's login has taken since then stay open.
-void OrderTracker::complete_cancel_on_disconnect(const Reconciliation& reconciliation) {
-  if (!store_.has_cancel_on_disconnect() ||
-      get_prior_epoch(reconciliation.end_marker) > store_.get_exclusive_epoch()) {
-    return;
-  }
-  for (const auto& [order_id, restated] : reconciliation.open_orders) {
-    cancel_stored_order(order_id);
-  }
-}
-
-/// Only the end marker has PriorEpoch. Without it, the rule is that of the client library's
-/// failover: the orders are canceled unless a gateway has reported a takeover.
-void OrderTracker::cancel_orders_before_marker(std::span<const OrderId> order_ids) {
-  if (!has_reconciled_ && store_.has_cancel_on_disconnect() && !store_.has_takeover()) {
-    for (const OrderId order_id : order_ids) {
-      cancel_stored_order(order_id);
-    }
-  }
-}
-
-void OrderTracker::cancel_stored_order(OrderId order_id) {
-  if (const std::optional<Order> order = store_.find_open_order(order_id)) {
-    output_.send_cancel(*order, 0);
-  }
 }
 
 void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
@@ -243,7 +215,7 @@ bool OrderTracker::may_follow_other_login(const ouch::Executed& report,
                                           const Reconciliation& reconciliation) const {
   const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
   const Epoch epoch = marker.account_epoch.value_or(Epoch{UINT64_MAX});
-  return std::min(get_prior_epoch(marker), report.account_epoch.value_or(epoch)) >
+  return std::min(marker.prior_epoch.value_or(epoch), report.account_epoch.value_or(epoch)) >
          store_.get_exclusive_epoch();
 }
 
@@ -343,6 +315,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
   }
   store_.get_exclusive_epoch() = reconciliation.end_marker.account_epoch.value_or(Epoch{});
   has_reconciled_ = true;
+  must_cancel_stored_orders_ = false;  // After a failover, the client library does that.
   --barrier_count_;
   return true;
 }

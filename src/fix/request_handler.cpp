@@ -107,11 +107,11 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
 
 void RequestHandler::process_deferred_requests() {
   while (may_have_deferred_requests_ && tracker_.has_reconciled() && !tracker_.has_mass_cancel()) {
-    std::optional<DeferredMessage> request = store_.pop_message(MessageQueue::kRequests);
+    std::optional<DeferredRequest> request = store_.pop_deferred_request();
     may_have_deferred_requests_ = request.has_value();
     if (request) {
       request->fields.erase(Tag::kMsgSeqNum);  // A reset may have followed it.
-      on_request(request->fields, request->time);
+      on_request(request->fields, request->arrival_time);
     }
   }
 }
@@ -302,7 +302,7 @@ void RequestHandler::start_mass_cancel(const Message& request) {
   }
   // Only a recovery shows whether it is a duplicate, and no client would see a reject and retry.
   if (is_connection_closed_ && !tracker_.has_reconciled() && is_resend(request)) {
-    store_.push_message(MessageQueue::kRequests, {request, arrival_time_});
+    store_.push_deferred_request({request, arrival_time_});
     return;
   }
   if (!request_day_ || may_be_duplicate(request)) {  // It would cancel later orders.

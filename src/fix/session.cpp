@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
 constexpr Duration kEpochQueryInterval = 100ms;
-constexpr Duration kEndMarkerTimeout = 500ms;  // The marker waits for every engine.
 
 }  // namespace
 
@@ -46,9 +45,6 @@ void Session::poll_gateway() {
     client_.on_data(*input, now.monotonic);
   }
   tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
-  if (!restated_order_ids_.empty() && context_.now.monotonic >= end_marker_deadline_) {
-    tracker_.cancel_orders_before_marker(std::exchange(restated_order_ids_, {}));
-  }
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
   }
@@ -82,9 +78,6 @@ void Session::save_state() {
 }
 
 void Session::stop_engine() {
-  if (engine_ && get_stop_reason() == ClientStopReason::kSessionEnded) {
-    store_.record_takeover();
-  }
   save_state();
   engine_.reset();
 }
@@ -105,8 +98,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
   if (!is_resumed) {
     context_.recovery_count.add();
     recovery_executed_quantities_.clear();
-    restated_order_ids_.clear();
-    tracker_.start_recovery();
+    tracker_.start_recovery(client_.get_grant(0).value());
   }
 }
 
@@ -121,16 +113,12 @@ void Session::on_report(Bytes message) {
     }
     if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
-      epoch_ = report.epoch.value_or(epoch_);
       recovery_executed_quantities_.clear();
-      restated_order_ids_.clear();
       tracker_.on_query_answer(report);
     } else if constexpr (std::is_same_v<Report, ouch::Rejected>) {
       is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
     } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {
       if (report.is_restated) {
-        end_marker_deadline_ = context_.now.monotonic + kEndMarkerTimeout;
-        restated_order_ids_.push_back(report.order_id);
         tracker_.on_restated_order(report);
         changed_order_ids_.push_back(report.order_id);
         recovery_executed_quantities_[report.order_id] += report.executed_quantity;
@@ -138,10 +126,7 @@ void Session::on_report(Bytes message) {
         is_epoch_query_due_ = true;
       }
     } else if constexpr (std::is_same_v<Report, ouch::Executed>) {
-      if (report.is_restated) {
-        // The replay follows every engine's fence reply, so the marker waits for no engine.
-        end_marker_deadline_ = MonotonicTime::max();
-      } else {
+      if (!report.is_restated) {
         on_live_execution(report);
       }
     } else if constexpr (std::is_same_v<Report, ouch::SystemEvent>) {

@@ -27,11 +27,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
   /// Reads from the gateway and runs the OUCH session's timers.
   void poll_gateway();
-  /// The next poll_gateway reconnects.
-  void disconnect_gateway() {
-    client_.on_disconnect(context_.now.monotonic, "the login has a new Logon");
-  }
-  /// Ends the OUCH session. Neither poll_gateway nor disconnect_gateway may follow.
+  /// Ends the OUCH session. No poll_gateway may follow.
   void close_gateway() {
     state_ = State::kClosed;
     socket_->close();
@@ -97,14 +93,10 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   // Restated or executed in the current read from the gateway. The tracker may apply that much
   // later.
   std::vector<OrderId> changed_order_ids_;
-  // Restated in a recovery that lacks its end marker, which is overdue at the deadline.
-  std::vector<OrderId> restated_order_ids_;
-  MonotonicTime end_marker_deadline_;
   // By the reports of an unfinished recovery, which neither the library nor the store has applied.
   std::map<OrderId, Quantity> recovery_executed_quantities_;
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
-  Epoch epoch_{};                    // The newest that a gateway has reported for this session.
   MonotonicTime epoch_query_time_;   // The earliest for the next query.
   State state_ = State::kAuthenticating;
   bool is_flushing_ = false;

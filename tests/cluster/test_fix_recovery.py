@@ -425,6 +425,17 @@ def test_cancel_after_a_logout_does_not_take_the_account_from_a_later_login(fix_
     assert open_session(cluster).restated_orders == {1: 10, 2: 10, 3: 10}
 
 
+def test_failover_does_not_take_the_account_from_a_later_login(fix_adapter):
+    cluster = fix_adapter.cluster
+    initiator = fix_adapter.start_initiator(ReconnectInterval=600).wait_for_logon()
+    initiator.enter_order("a")
+    with pause_adapter(fix_adapter):
+        kill_nodes(cluster.gateways[:1])  # So the adapter gets no End of Session.
+        session = open_session(cluster, gateway_index=1)
+    wait_until(lambda: initiator.event_counts["logout"] > 0, "the end of the FIX session")
+    session.enter_order(10)
+
+
 def test_held_mass_cancel_survives_a_close(fix_adapter):
     open_session(fix_adapter.cluster).enter_order(10)
     stop_second_engine(fix_adapter.cluster)
@@ -890,6 +901,24 @@ def test_next_logon_completes_cancel_on_disconnect_while_an_engine_is_down(proxi
     connection.skip_to_message(ExecType=4, ClOrdID="a")
 
 
+def test_cancel_on_disconnect_covers_a_logon_without_an_end_marker(proxied_adapter):
+    """The second Logon takes the order from another client, so the third must cancel it."""
+    cluster = proxied_adapter.cluster
+    set_cancel_on_disconnect(cluster, "true")
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    connection = log_on(proxied_adapter)
+    connection.enter_order("a")
+    assert open_session(cluster, "DESK").restated_orders == {1: 10}
+    connection.expect_message(MsgType=5)
+    stop_second_engine(cluster)
+    connection = log_on_with_reset(proxied_adapter)
+    connection.send_message(dict(MsgType=5))
+    connection.skip_to_message(MsgType=5)
+    assert max(cluster.fetch_metrics("engine-0", "engine_open_orders")) == 1
+    connection = log_on_with_reset(proxied_adapter)
+    wait_for_empty_book(cluster)
+
+
 def expect_open_order(connection, client_order_id):
     connection.enter_order("barrier")  # Its New follows the answer to any earlier cancel.
     connection.send_message(make_status_request(client_order_id))
@@ -937,7 +966,7 @@ def test_overdue_end_marker_spares_the_orders_that_no_disconnect_cancels(fix_ada
     stop_second_engine(cluster)
     connection = log_on_with_reset(fix_adapter)
     connection.send_message(make_status_request("a"))
-    connection.expect_message(MsgType="j")  # After kHoldTimeout, which exceeds kEndMarkerTimeout.
+    connection.expect_message(MsgType="j")  # After kHoldTimeout, long after the restatement.
     assert max(cluster.fetch_metrics("engine-0", "engine_open_orders")) == 1
 
 
@@ -962,8 +991,7 @@ def make_restatement_filter(last_message_type):
     return filter_output
 
 
-@pytest.mark.parametrize("last_message_type", [b"E", pytest.param(b"A", marks=pytest.mark.xfail(
-    reason="overdue-1: a delay before the replay looks like an engine failure", strict=False))])
+@pytest.mark.parametrize("last_message_type", [b"E", b"A"])
 def test_slow_replay_spares_the_orders_of_an_unseen_takeover(proxied_adapter, last_message_type):
     cluster = proxied_adapter.cluster
     set_cancel_on_disconnect(cluster, "true")
@@ -973,14 +1001,10 @@ def test_slow_replay_spares_the_orders_of_an_unseen_takeover(proxied_adapter, la
     assert open_session(cluster, "DESK").restated_orders == {1: 10}
     connection.expect_message(MsgType=5)
     proxied_adapter.stop_process()
-    path = proxied_adapter.state_directory / "fix.sqlite"
-    with contextlib.closing(sqlite3.connect(path)) as database:
-        # Without MessageQueue::kTakeover, the state is that of a crash before the End of Session.
-        database.executescript("DELETE FROM deferred_messages WHERE queue = 5")
     open_session(cluster, 2).execute_order(4, side="S")
     proxied_adapter.filter_output = make_restatement_filter(last_message_type)
     proxied_adapter.start_process()
     connection = log_on_with_reset(proxied_adapter)
     connection.send_message(make_status_request("a"))
-    connection.skip_to_message(MsgType="j")  # After kHoldTimeout, which exceeds kEndMarkerTimeout.
+    connection.skip_to_message(MsgType="j")  # After kHoldTimeout, long after the restatement.
     assert max(cluster.fetch_metrics("engine-0", "engine_open_orders")) == 1

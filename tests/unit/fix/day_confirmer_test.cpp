@@ -30,7 +30,7 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
   }
 
   void start_gateway_session() {
-    tracker_->start_recovery();
+    tracker_->start_recovery({});
     tracker_->on_system_event({.code = kStartOfDay});
   }
 

@@ -122,7 +122,7 @@ TEST_F(OrderTrackerTest, ExpiryRejectsThePendingReplace) {
 
 TEST_F(OrderTrackerTest, MissedExecutionsImplyTheNewAndReplacedReports) {
   request_replace(20);
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   execute_order(1, 3);
   execute_order(2, 17);
   finish_recovery();
@@ -132,7 +132,7 @@ TEST_F(OrderTrackerTest, MissedExecutionsImplyTheNewAndReplacedReports) {
 
 TEST_F(OrderTrackerTest, LiveReportsFollowTheRestatement) {
   request_replace(20);
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   restate_order(2, 20, 0);
   execute_order(2, 5, false);
   finish_recovery();
@@ -141,31 +141,31 @@ TEST_F(OrderTrackerTest, LiveReportsFollowTheRestatement) {
 
 TEST_F(OrderTrackerTest, LostReplaceIsRejected) {
   request_replace(20);
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   restate_order(1, 10, 0);
   finish_recovery();
   EXPECT_THAT(collect_output(), ElementsAre("80 a E 0/10", "9 b 0 /"));
 }
 
 TEST_F(OrderTrackerTest, LostOrderIsRejectedOnceAndOnlyAfterAFence) {
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   finish_recovery(RecoveryOutcome::kNotFenced);
   EXPECT_THAT(collect_output(), IsEmpty());
   for (int session_index = 0; session_index < 2; ++session_index) {
-    tracker_.start_recovery();
+    tracker_.start_recovery({});
     finish_recovery();
     EXPECT_THAT(collect_output(), ElementsAre("88 a 8 0/0"));
   }
 }
 
 TEST_F(OrderTrackerTest, WithoutHistoryAClosedOrderIsNeitherRejectedNorCanceled) {
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   finish_recovery(RecoveryOutcome::kHistoryUnavailable);
   EXPECT_THAT(collect_output(), ElementsAre("B   /", "83 a 3 0/0"));
 }
 
 TEST_F(OrderTrackerTest, WithoutHistoryAnOpenOrderIsRestated) {
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   restate_order(1, 6, 4);
   finish_recovery(RecoveryOutcome::kHistoryUnavailable);
   EXPECT_THAT(collect_output(), ElementsAre("B   /", "80 a 0 0/10", "8D a 1 4/6"));
@@ -191,7 +191,7 @@ TEST_F(OrderTrackerTest, ReductionBelowTheExecutedQuantityClosesTheOrder) {
 TEST_F(OrderTrackerTest, RecoveryRepeatsOrConfirmsAReduction) {
   request_reduction(6);
   for (const Quantity open_quantity : {10, 6}) {
-    tracker_.start_recovery();
+    tracker_.start_recovery({});
     restate_order(1, open_quantity, 0);
     finish_recovery();
   }
@@ -201,7 +201,7 @@ TEST_F(OrderTrackerTest, RecoveryRepeatsOrConfirmsAReduction) {
 TEST_F(OrderTrackerTest, StoredCursorCoversExactlyTheReportedExecutions) {
   constexpr std::size_t kExecutionCount = 2000;
   store_.get_execution_cursor().emplace();
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   for (std::size_t index = 0; index < kExecutionCount; ++index) {
     execute_order(9, 1);
   }
@@ -218,7 +218,7 @@ TEST_F(OrderTrackerTest, CursorIsNeverStoredWithinExecutionsThatItCannotCount) {
   constexpr std::size_t kExecutionCount = 2000;
   store_.get_execution_cursor().emplace();
   for (const auto outcome : {RecoveryOutcome::kHistoryUnavailable, RecoveryOutcome::kComplete}) {
-    tracker_.start_recovery();
+    tracker_.start_recovery({});
     for (std::size_t index = 0; index < kExecutionCount; ++index) {
       execute_order(9, 1);
     }
@@ -230,7 +230,7 @@ TEST_F(OrderTrackerTest, CursorIsNeverStoredWithinExecutionsThatItCannotCount) {
 }
 
 TEST_F(OrderTrackerTest, FirstRecoveryStoresACursorWithinTheDaysExecutions) {
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   for (int index = 0; index < 2000; ++index) {
     execute_order(9, 1);
   }
@@ -272,7 +272,7 @@ TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
   tracker_.on_accepted({.order_id = OrderId{1}});
   collect_output();
   store_.set_trading_day(2, OrderId{2});
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   execute_order(1, 2);
   tracker_.on_executed(
       {.order_id = OrderId{1}, .quantity = 3, .is_restated = true, .is_of_current_day = true});
@@ -284,7 +284,7 @@ TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
 
 TEST_F(OrderTrackerTest, OnlyItsReferenceIdentifiesAnImportedOrder) {
   for (const std::uint64_t reference : {7, 7, 8}) {
-    tracker_.start_recovery();
+    tracker_.start_recovery({});
     restate_order(5, 10, 0, reference);
     finish_recovery();
   }
@@ -297,7 +297,7 @@ TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayBelongsToTheNewDay) {
   tracker_.on_accepted({.order_id = OrderId{1}});
   collect_output();
   store_.set_trading_day(2, OrderId{2});
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   restate_order(1, 10, 0);
   finish_recovery();
   EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10"));
@@ -307,7 +307,7 @@ TEST_F(OrderTrackerTest, DayStartTimeOfAFastGatewayClockIsCorrected) {
   store_.set_trading_day(1, std::nullopt);
   now_ += 9h;
   const WallTime gateway_time = now_ + 60s;
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   tracker_.on_query_answer(
       {.timestamp = ouch::to_timestamp(gateway_time),
        .trading_day = 2,
@@ -360,7 +360,7 @@ TEST_F(OrderTrackerTest, ExecutionMissedForDaysKeepsItsDate) {
   store_.get_execution_cursor().emplace();
   now_ += 72h;
   store_.set_trading_day(2, OrderId{1});
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   tracker_.on_executed({.timestamp = ouch::to_timestamp(WallTime{5h}),
                         .order_id = OrderId{1},
                         .quantity = 1,
@@ -376,7 +376,7 @@ TEST_F(OrderTrackerTest, MissedExecutionOfAnOrderWithoutARequestTimeKeepsItsDate
   order_.terms.request_time = {};
   store_.save_order(order_);
   now_ += 72h;
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   tracker_.on_executed({.timestamp = ouch::to_timestamp(WallTime{5h}),
                         .order_id = OrderId{1},
                         .quantity = 10,
@@ -391,7 +391,7 @@ TEST_F(OrderTrackerTest, MissedExecutionOfAnOrderWithoutARequestTimeKeepsItsDate
 TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
   order_.status = OrderStatus::kNew;
   store_.save_order(order_);
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   tracker_.on_executed({.order_id = OrderId{1},
                         .quantity = 4,
                         .price = kPrice,
@@ -409,10 +409,24 @@ TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
   EXPECT_EQ(store_.get_trading_day(), 2);
 }
 
+TEST_F(OrderTrackerTest, CancelOnDisconnectIsCompletedUnlessAnotherClientHasIntervened) {
+  store_.set_cancel_on_disconnect(true);
+  store_.get_exclusive_epoch() = Epoch{5};
+  const auto restate_after_grant = [&](std::uint64_t epoch, std::uint64_t prior_epoch) {
+    tracker_.start_recovery({.epoch = Epoch{epoch}, .prior_epoch = Epoch{prior_epoch}});
+    restate_order(1, 10, 0);
+    tracker_.repeat_cancels(std::array{OrderId{1}});
+    return std::exchange(output_, {});
+  };
+  EXPECT_THAT(restate_after_grant(6, 5), ElementsAre("cancel 1 to 0"));
+  EXPECT_THAT(restate_after_grant(8, 7), IsEmpty());
+  EXPECT_THAT(restate_after_grant(9, 7), ElementsAre("cancel 1 to 0"));
+}
+
 TEST_F(OrderTrackerTest, OwnAbortedLoginsLeaveAnUnansweredOrdersExecutionCertain) {
   store_.get_exclusive_epoch() = Epoch{5};
   prior_epoch_ = Epoch{5};
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   account_epoch_ = Epoch{7};
   execute_order(1, 10);
   finish_recovery();
@@ -423,7 +437,7 @@ TEST_F(OrderTrackerTest, ExecutionOfAnUnansweredReplaceAfterAnotherLoginIsAmbigu
   order_.status = OrderStatus::kNew;
   request_replace(20);
   store_.get_exclusive_epoch() = Epoch{5};
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   account_epoch_ = Epoch{7};
   execute_order(2, 20);
   finish_recovery();
@@ -437,7 +451,7 @@ TEST_F(OrderTrackerTest, OpenOrderWithAHigherNumberProvesThatNoneWasReused) {
   store_.skip_used_order_ids(OrderId{3});
   store_.get_exclusive_epoch() = Epoch{5};
   account_epoch_ = Epoch{7};
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   tracker_.on_executed({.order_id = OrderId{1},
                         .quantity = 10,
                         .price = kPrice,
@@ -451,7 +465,7 @@ TEST_F(OrderTrackerTest, OpenOrderWithAHigherNumberProvesThatNoneWasReused) {
 TEST_F(OrderTrackerTest, OpenOriginalProvesThatItsReplaceDidNotExecute) {
   order_.status = OrderStatus::kNew;
   request_replace(20);
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   execute_order(2, 20);
   restate_order(1, 10, 0);
   finish_recovery();
@@ -482,7 +496,7 @@ TEST_F(OrderTrackerTest, ExecutionThatContradictsTheOrderIsUnknown) {
   executions[5].match_number = MatchNumber{get_generation_base(1)};
   order_.generation = 0;
   store_.save_order(order_);
-  tracker_.start_recovery();
+  tracker_.start_recovery({});
   for (const ouch::Executed& report : executions) {
     tracker_.on_executed(report);
   }
