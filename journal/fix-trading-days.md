@@ -40,7 +40,30 @@ TestRequest by itself, long before the next open.
 - A restore can repeat a day number, so a confirmation has a generation. A new generation keeps it only for the day that
   it continues.
 
+## Measurements
+
+Four QuickFIX initiators sent about 1,500 orders a second in all, through six rolls a run. Each build ran three times,
+alternately, on 4 shared cores of a host with a load average of 60 to 90. No order entered a later day in either build,
+because these clients have exact clocks and no tunnel. The table counts the orders that were refused although the market
+was open at their sending.
+
+| Roll | 0.3.1 | Confirmed days |
+|---|---|---|
+| A close of 0.3 s | 0, 0, 0 | 0, 0, 0 |
+| `day start` directly after `day end` | 0, 0, 0 | 0, 0, 0 |
+| The adapter is paused from before the close until after the open | 0, 0, 108 | 848, 786, 782, all within 118 ms of an open |
+
+The last row is the price. If the adapter misses the whole close, no Heartbeat can precede the day's first orders.
+
 ## What failed
+
+The day's age was first the adapter's wall clock minus DayStartTime. The simulator showed that a PossResend of the previous
+day then enters if that clock is ahead of the gateway's, or steps forward, by more than the close. The age now comes from
+the gateway's answer and the monotonic clock.
+
+The age test itself has a remainder: a resend looks younger by its own delay and by a backward step of the client's clock.
+That matters only for a close shorter than those. Applying the 120 s margin to every PossResend would remove it, but would
+refuse each resent order of a day's first two minutes, on every day and after any close.
 
 A `possible_duplicate` frees its ClOrdID if the resend is of an earlier day. With the age test alone, a TransactTime in
 whole seconds made a live order from the day's first second look older than the day, and its next copy was entered.

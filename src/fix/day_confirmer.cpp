@@ -84,7 +84,7 @@ bool DayConfirmer::needs_test_request() const {
 std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& request,
                                                             WallTime arrival_time) const {
   const TradingDay today{store_.get_trading_day(), store_.get_generation()};
-  const WallTime start_time = store_.get_day_start_time();
+  const WallTime start_time = get_day_start_time();
   if (is_resend_from_before(request, arrival_time, start_time)) {
     return std::nullopt;
   }

@@ -19,7 +19,9 @@ namespace kestrel::fix {
 /// each confirms the day that was then open or next to open, whatever the clocks and delays.
 class DayConfirmer {
  public:
-  DayConfirmer(LoginStore& store, const OrderTracker& tracker) : store_{store}, tracker_{tracker} {}
+  /// `now` refers to the caller's current time.
+  DayConfirmer(LoginStore& store, const OrderTracker& tracker, const ClockReading& now)
+      : store_{store}, tracker_{tracker}, now_{now} {}
 
   /// Takes each Logon, also a reset within the session.
   void on_logon(bool is_reset);
@@ -31,6 +33,7 @@ class DayConfirmer {
   void on_tracker_slice() { apply_logon_answer(); }
 
   [[nodiscard]] bool needs_test_request() const;
+  [[nodiscard]] WallTime get_day_start_time() const { return tracker_.get_day_start_time(now_); }
   /// Returns std::nullopt if `request` may be of an earlier day than the stored one. `arrival_time`
   /// is as in is_resend_from_before.
   [[nodiscard]] std::optional<std::uint32_t> find_request_day(const Message& request,
@@ -44,6 +47,7 @@ class DayConfirmer {
 
   LoginStore& store_;
   const OrderTracker& tracker_;
+  const ClockReading& now_;
   std::optional<int> first_number_after_logon_;  // Until the answer's day is known.
   std::optional<TradingDay> requested_day_;      // Of the outstanding TestRequest.
   bool has_logon_ = false;

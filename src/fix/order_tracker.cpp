@@ -10,12 +10,6 @@ namespace {
 
 constexpr Duration kMaxGatewayClockSkew = 1min;
 
-/// OUCH timestamps have no date. Returns the last time up to `bound` that has `timestamp`.
-WallTime find_latest_time(ouch::Timestamp timestamp, WallTime bound) {
-  const WallTime time = std::chrono::floor<std::chrono::days>(bound) + Duration{timestamp};
-  return time > bound ? time - 24h : time;
-}
-
 /// An ExecutionReport needs the order's terms, which OUCH's Executed lacks.
 Message make_unknown_execution_news(const ouch::Executed& execution) {
   std::string text =
@@ -85,7 +79,6 @@ void OrderTracker::on_system_event(const ouch::SystemEvent& report) {
   }
   if (report.code == ouch::EventCode::kStartOfDay) {
     is_awaiting_day_ = true;
-    start_of_day_time_ = now_;
   }
   events_.emplace_back(report);
 }
@@ -128,7 +121,8 @@ bool OrderTracker::process_event(const ouch::SystemEvent& report) {
 
 bool OrderTracker::process_event(const DayNumber& day) {
   store_.set_trading_day(day.trading_day, std::nullopt,
-                         {.generation = store_.get_generation(), .start_time = day.start_time});
+                         {.generation = store_.get_generation(), .start_time = day.start.time});
+  day_start_ = day.start;
   --barrier_count_;
   return true;
 }
@@ -171,7 +165,11 @@ void OrderTracker::apply_report(Order& order, const ouch::Replaced& report) {
 }
 
 void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
-  const char* reason_name = get_cancel_reason_name(report.reason);
+  // No request has asked for such a Cancel: this adapter or its client library has sent it.
+  const bool is_disconnect_cancel =
+      report.reason == CancelReason::kUser && !order.get_open_quantity_limit();
+  const char* reason_name =
+      get_cancel_reason_name(is_disconnect_cancel ? CancelReason::kSystem : report.reason);
   const bool completes_reduction = report.reason == CancelReason::kUser &&
                                    order.has_pending_reduction() &&
                                    order.executed_quantity >= order.new_terms.quantity;

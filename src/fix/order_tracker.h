@@ -50,9 +50,16 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool is_market_closed() const { return is_market_closed_; }
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
 
-  /// Returns the newest DayStartTime of any answer, or WallTime{}. Unlike the store's start
-  /// time, it is never a later bound.
-  [[nodiscard]] WallTime get_observed_day_start_time() const { return observed_day_start_time_; }
+  /// Returns a time no earlier than the stored day's start, or WallTime{} on day 1. If the gateway
+  /// has given the day's age, no offset or step of a clock affects its distance from `now`.
+  [[nodiscard]] WallTime get_day_start_time(ClockReading now) const {
+    return day_start_.monotonic_time ? now.wall - (now.monotonic - *day_start_.monotonic_time)
+                                     : store_.get_day_start_time();
+  }
+  /// Returns WallTime{} unless the gateway has given it. Unlike the above, it is no later bound.
+  [[nodiscard]] WallTime get_observed_day_start_time() const {
+    return day_start_.monotonic_time ? day_start_.time : WallTime{};
+  }
 
   /// Returns the day on which the first OUCH session started, unless an open or a failover preceded
   /// its end marker. Requires has_reconciled.
@@ -66,8 +73,9 @@ class OrderTracker final : public ClientListener {
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
   void start_recovery(const soup::Grant& grant);
   void on_restated_order(const ouch::Accepted& report);
-  /// Takes an end marker, before on_account_ready, or the answer to a balance query.
-  void on_query_answer(const ouch::AccountQueryResponse& answer);
+  /// Takes an end marker, before on_account_ready, or the answer to a balance query. `now` must
+  /// not precede its receipt.
+  void on_query_answer(const ouch::AccountQueryResponse& answer, ClockReading now);
   /// Repeats the pending cancels of `order_ids`, or completes their cancel on disconnect, without
   /// waiting for the end of a recovery.
   void repeat_cancels(std::span<const OrderId> order_ids);
@@ -86,6 +94,11 @@ class OrderTracker final : public ClientListener {
 
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
 
+  struct DayStart {
+    WallTime time;                                // Of the answer, if that has no DayStartTime.
+    std::optional<MonotonicTime> monotonic_time;  // Absent in that case.
+  };
+
   /// An order that is open at a new session's fence.
   struct RestatedOrder {
     ouch::EnterOrder entry;
@@ -97,7 +110,7 @@ class OrderTracker final : public ClientListener {
   /// What a new session restates, to be compared with the stored orders.
   struct Reconciliation {
     ouch::AccountQueryResponse end_marker;
-    WallTime day_start_time;
+    DayStart day_start;
     std::deque<ouch::Executed> missed_executions;  // Those not yet applied.
     std::map<OrderId, RestatedOrder> open_orders;  // Those not yet matched.
     /// The quantity and notional of today's missed executions that no stored order explains.
@@ -118,7 +131,7 @@ class OrderTracker final : public ClientListener {
   /// The answer to the balance query that follows a start of day.
   struct DayNumber {
     std::uint32_t trading_day = 0;
-    WallTime start_time;
+    DayStart start;
   };
 
   using Event =
@@ -186,8 +199,7 @@ class OrderTracker final : public ClientListener {
   std::optional<Recovery> recovery_;
   std::optional<TradingDay> login_day_;
   bool is_market_closed_ = false;
-  WallTime start_of_day_time_;  // When the last live start of day arrived.
-  WallTime observed_day_start_time_;
+  DayStart day_start_;             // Of the stored day.
   std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
   /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
   std::vector<Message> import_filters_;

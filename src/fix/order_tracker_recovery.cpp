@@ -22,16 +22,10 @@ bool is_of_generation(const Order& order, int generation) {
   return order.generation == kUnknownGeneration || order.generation == generation;
 }
 
-/// Returns the DayStartTime of `answer`, or `default_time` if it has none. The gateway's clock may
-/// be ahead, so the day is at least as old at `receive_time` as the answer's Timestamp shows.
-WallTime find_day_start_time(const ouch::AccountQueryResponse& answer, WallTime receive_time,
-                             WallTime default_time) {
-  if (answer.day_start_time == 0) {
-    return default_time;
-  }
-  const WallTime start_time{Duration{answer.day_start_time}};
-  const Duration age = Duration{answer.timestamp} - Duration{ouch::to_timestamp(start_time)};
-  return std::min(start_time, receive_time - std::max(age, Duration{}));
+/// Returns the day's age by the gateway's clock, whose offset from `now` is below 12 hours.
+Duration compute_day_age(const ouch::AccountQueryResponse& answer, WallTime now) {
+  const WallTime answer_time = find_latest_time(answer.timestamp, now + 12h);
+  return std::max(answer_time - WallTime{Duration{answer.day_start_time}}, Duration{});
 }
 
 /// Returns the cursor before `executions`, which end at `marker`, unless they span generations.
@@ -79,15 +73,19 @@ void OrderTracker::start_recovery(const soup::Grant& grant) {
       !has_reconciled_ && store_.has_cancel_on_disconnect() && grant.prior_epoch <= previous_epoch;
 }
 
-void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
+void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer, ClockReading now) {
   has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
-  observed_day_start_time_ =
-      std::max(observed_day_start_time_, WallTime{Duration{answer.day_start_time}});
+  DayStart day_start{.time = now.wall};
+  if (answer.day_start_time != 0) {
+    const WallTime gateway_time{Duration{answer.day_start_time}};
+    const Duration age = compute_day_age(answer, now.wall);
+    day_start = {std::min(gateway_time, now.wall - age), now.monotonic - age};
+  }
   if (recovery_) {
     recovery_->reconciliation.end_marker = answer;
+    recovery_->reconciliation.day_start = day_start;
   } else if (std::exchange(is_awaiting_day_, false)) {
-    events_.emplace_back(
-        DayNumber{answer.trading_day, find_day_start_time(answer, now_, start_of_day_time_)});
+    events_.emplace_back(DayNumber{answer.trading_day, day_start});
     ++barrier_count_;
   } else if (answer.epoch && is_current()) {
     store_.get_exclusive_epoch() = *answer.epoch;  // A gateway may renew it within a session.
@@ -133,7 +131,6 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
   }
   Reconciliation& reconciliation = recovery_->reconciliation;
   reconciliation.is_history_unavailable = outcome == RecoveryOutcome::kHistoryUnavailable;
-  reconciliation.day_start_time = find_day_start_time(reconciliation.end_marker, now_, now_);
   events_.emplace_back(std::make_unique<Reconciliation>(std::move(reconciliation)));
   std::ranges::move(recovery_->live_reports, std::back_inserter(events_));
   recovery_.reset();
@@ -154,7 +151,8 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
       .was_start_observed = marker.day_start_time != 0,
       .start_generation =
           get_counter_generation(to_underlying(marker.day_start_sequence.value_or(Sequence{}))),
-      .start_time = reconciliation.day_start_time};
+      .start_time = reconciliation.day_start.time};
+  day_start_ = reconciliation.day_start;
   reconciliation.has_account_changed =
       marker.account_id && store_.update_account_id(*marker.account_id);
   reconciliation.is_history_unavailable |= reconciliation.has_account_changed;

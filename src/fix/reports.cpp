@@ -162,6 +162,11 @@ Message make_unavailable_reject(const Message& request) {
   return reject;
 }
 
+WallTime find_latest_time(ouch::Timestamp timestamp, WallTime bound) {
+  const WallTime time = std::chrono::floor<std::chrono::days>(bound) + Duration{timestamp};
+  return time > bound ? time - 24h : time;
+}
+
 std::string format_timestamp(WallTime time) {
   const Duration offset = time.time_since_epoch();
   return fmt::format("{:%Y%m%d-%H:%M:%S}.{:03}", fmt::gmtime(offset / 1s), offset % 1s / 1ms);

@@ -68,6 +68,8 @@ void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message
 /// Refuses `request`, which needs an Order Status, without stating one.
 [[nodiscard]] Message make_unavailable_reject(const Message& request);
 
+/// OUCH timestamps have no date. Returns the last time up to `bound` that has `timestamp`.
+[[nodiscard]] WallTime find_latest_time(ouch::Timestamp timestamp, WallTime bound);
 [[nodiscard]] std::string format_timestamp(WallTime time);
 [[nodiscard]] const char* get_cancel_reason_name(CancelReason reason);
 

@@ -40,9 +40,8 @@ void Session::poll_gateway() {
   if (!input) {
     client_.on_disconnect(context_.now.monotonic, input.error().message);
   } else if (!input->empty()) {
-    const ClockReading now = context_.runtime.read_clocks();
-    context_.now.wall = now.wall;  // It bounds a day's start, which may follow that of this round.
-    client_.on_data(*input, now.monotonic);
+    gateway_read_time_ = context_.runtime.read_clocks();
+    client_.on_data(*input, gateway_read_time_.monotonic);
   }
   tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
@@ -114,7 +113,7 @@ void Session::on_report(Bytes message) {
     if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
       recovery_executed_quantities_.clear();
-      tracker_.on_query_answer(report);
+      tracker_.on_query_answer(report, gateway_read_time_);
     } else if constexpr (std::is_same_v<Report, ouch::Rejected>) {
       is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
     } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {

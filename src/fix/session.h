@@ -85,7 +85,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   AdapterContext& context_;
   LoginStore store_;
   OrderTracker tracker_;
-  DayConfirmer day_confirmer_{store_, tracker_};
+  DayConfirmer day_confirmer_{store_, tracker_, context_.now};
   std::unique_ptr<GatewaySocket> socket_;
   ClientSession client_;
   RequestHandler request_handler_;
@@ -97,6 +97,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   std::map<OrderId, Quantity> recovery_executed_quantities_;
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
+  ClockReading gateway_read_time_;   // Later than `context_.now`, by as much as a pause.
   MonotonicTime epoch_query_time_;   // The earliest for the next query.
   State state_ = State::kAuthenticating;
   bool is_flushing_ = false;

@@ -898,7 +898,7 @@ def test_next_logon_completes_cancel_on_disconnect_while_an_engine_is_down(proxi
     connection = log_on_with_reset(proxied_adapter)
     wait_for_empty_book(cluster)
     cluster.start_nodes()
-    connection.skip_to_message(ExecType=4, ClOrdID="a")
+    assert connection.skip_to_message(ExecType=4, ClOrdID="a")["Text"] == "system"
 
 
 def test_cancel_on_disconnect_covers_a_logon_without_an_end_marker(proxied_adapter):

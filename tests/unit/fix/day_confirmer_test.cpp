@@ -23,10 +23,14 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
 
   /// Starts a connection whose input through `last_early_number` precedes the Logon answer.
   void log_on(int last_early_number, bool is_reset = false) {
-    confirmer_.emplace(store_, tracker_.emplace(store_, now_, static_cast<Output&>(*this)));
+    confirmer_.emplace(store_, tracker_.emplace(store_, now_, static_cast<Output&>(*this)), clock_);
     start_gateway_session();
     confirmer_->on_logon(is_reset);
     confirmer_->on_early_input_end(last_early_number + 1);
+  }
+
+  void advance_time(Duration duration) {
+    clock_ = {.monotonic = clock_.monotonic + duration, .wall = now_ + duration};
   }
 
   void start_gateway_session() {
@@ -36,11 +40,12 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
 
   void send_day() {
     tracker_->on_query_answer(
-        {.timestamp = ouch::to_timestamp(now_),
+        {.timestamp = ouch::to_timestamp(now_ + gateway_clock_offset_),
          .execution_cursor = ouch::ExecutionCursor{},
          .trading_day = day_number_,
          .day_start_time = static_cast<std::uint64_t>(day_start_time_.time_since_epoch() / 1ns),
-         .account_epoch = Epoch{get_generation_base(generation_) + 1}});
+         .account_epoch = Epoch{get_generation_base(generation_) + 1}},
+        clock_);
   }
 
   void finish_recovery() {
@@ -63,7 +68,7 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
 
   void start_next_day() {
     ++day_number_;
-    day_start_time_ = now_;
+    day_start_time_ = now_ + gateway_clock_offset_;
     tracker_->on_system_event({.code = kStartOfDay});
   }
 
@@ -84,7 +89,9 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
   std::unique_ptr<Database> database_ =
       Database::open(directory_, Database::Durability::kWrite).value();
   WallTime day_start_time_{24h * 20'000 + 9h};
-  WallTime now_ = day_start_time_ + 1s;
+  ClockReading clock_{.wall = day_start_time_ + 1s};
+  WallTime& now_ = clock_.wall;
+  Duration gateway_clock_offset_{};
   std::uint32_t day_number_ = 2;
   std::uint8_t generation_ = 0;
   LoginStore store_{*database_, "U1", now_};
@@ -101,7 +108,7 @@ TEST_F(DayConfirmerTest, LogonAnswerConfirmsTheDayOfLaterRequests) {
 }
 
 TEST_F(DayConfirmerTest, UnconfirmedRequestMustFollowTheOpenByTheClockSkew) {
-  now_ += 1h;
+  advance_time(1h);
   log_on(9);
   finish_recovery();
   const std::string bound = format_timestamp(day_start_time_ + kMaxClockSkew);
@@ -127,9 +134,9 @@ TEST_F(DayConfirmerTest, OpenOrFailoverBeforeTheEndMarkerVoidsTheLogonAnswer) {
     finish_recovery();
     EXPECT_EQ(find_day(2), kStale) << "is_failover: " << is_failover;
     EXPECT_TRUE(confirmer_->needs_test_request());
-    now_ += kMaxClockSkew + 1s;
+    advance_time(kMaxClockSkew + 1s);
     EXPECT_EQ(find_day(2), day_number_);
-    now_ = day_start_time_ + 1s;
+    day_start_time_ = now_ - 1s;
   }
 }
 
@@ -171,6 +178,30 @@ TEST_F(DayConfirmerTest, ResendIsStaleIfItIsOlderThanTheDay) {
                                {time_tag, format_timestamp(now_ + offset - age)}}),
                   age > 1s ? kStale : 2);
       }
+    }
+  }
+}
+
+TEST_F(DayConfirmerTest, AgeOfTheDayDependsOnNoWallClock) {
+  log_on(1);
+  finish_recovery();
+  int number = 2;
+  for (const Duration offset : {-11h, 0h, 11h}) {
+    for (const Duration step : {-100s, 0s, 100s}) {
+      gateway_clock_offset_ = offset;
+      start_next_day();
+      advance_time(30h);
+      send_day();
+      apply_events();
+      confirmer_->on_test_request_sent();
+      confirmer_->on_test_request_answered(number++);
+      now_ += step;
+      const auto find_resend_day = [&](Duration age) {
+        return find_day(
+            number, {{Tag::kPossResend, "Y"}, {Tag::kTransactTime, format_timestamp(now_ - age)}});
+      };
+      EXPECT_EQ(find_resend_day(30h), day_number_);
+      EXPECT_EQ(find_resend_day(30h + 1ms), kStale);
     }
   }
 }
@@ -227,7 +258,7 @@ TEST_F(DayConfirmerTest, OrderHasTheDayOfItsSendingWhateverTheClocksAndDelays) {
   log_on(1);
   finish_recovery();
   for (int step = 0; step < 20'000; ++step) {
-    now_ += std::chrono::seconds{random() % 300};
+    advance_time(std::chrono::seconds{random() % 300});
     const unsigned choice = random() % 40;
     if (choice == 0) {
       ++market_phase;

@@ -66,7 +66,8 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
                               .execution_cursor = fence_cursor_,
                               .trading_day = store_.get_trading_day(),
                               .account_epoch = account_epoch_,
-                              .prior_epoch = prior_epoch_});
+                              .prior_epoch = prior_epoch_},
+                             {.wall = now_});
     tracker_.on_account_ready(0, outcome);
   }
 
@@ -311,7 +312,8 @@ TEST_F(OrderTrackerTest, DayStartTimeOfAFastGatewayClockIsCorrected) {
   tracker_.on_query_answer(
       {.timestamp = ouch::to_timestamp(gateway_time),
        .trading_day = 2,
-       .day_start_time = static_cast<std::uint64_t>((gateway_time - 2s).time_since_epoch() / 1ns)});
+       .day_start_time = static_cast<std::uint64_t>((gateway_time - 2s).time_since_epoch() / 1ns)},
+      {.wall = now_});
   tracker_.on_account_ready(0, RecoveryOutcome::kComplete);
   collect_output();
   EXPECT_EQ(store_.get_day_start_time(), now_ - 2s);
@@ -402,7 +404,7 @@ TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
   tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 6, .reason = CancelReason::kExpired});
   tracker_.on_system_event({.code = ouch::EventCode::kEndOfDay});
   tracker_.on_system_event({.code = ouch::EventCode::kStartOfDay});
-  tracker_.on_query_answer({.trading_day = 2});
+  tracker_.on_query_answer({.trading_day = 2}, {.wall = now_});
   EXPECT_FALSE(tracker_.is_current());
   EXPECT_THAT(collect_output(), ElementsAre("8F a 1 4/6", "8C a C 4/0"));
   EXPECT_TRUE(tracker_.is_current());
@@ -477,7 +479,7 @@ TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayIsOfTheNewDay) {
   tracker_.on_system_event({.code = ouch::EventCode::kStartOfDay});
   tracker_.on_accepted({.order_id = OrderId{1}});
   execute_order(1, 10, false);
-  tracker_.on_query_answer({.trading_day = 2});
+  tracker_.on_query_answer({.trading_day = 2}, {.wall = now_});
   collect_output();
   store_.set_trading_day(2, OrderId{2});  // As at the next logon.
   EXPECT_FALSE(store_.has_unknown_orders());
