@@ -186,7 +186,10 @@ void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
     on_end_of_session(now);
   } else if (packet.type == kDebug) {
     on_debug(packet.payload, now);
-  } else if (packet.type != kServerHeartbeat) {
+  } else if (packet.type == kServerHeartbeat) {
+    // Before Login Accepted, the grants are pending. Another login would only queue behind them.
+    deadline_ = std::max(deadline_, now + config_.silence_timeout);
+  } else {
     on_protocol_error("unexpected SoupBinTCP packet type", now);
   }
 }

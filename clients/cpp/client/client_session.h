@@ -20,7 +20,7 @@ struct ClientSessionConfig {
   std::size_t gateway_count = 1;
   std::size_t first_gateway_index = 0;
   Duration silence_timeout = 300ms;  // Gateways send a heartbeat every 100 ms.
-  Duration login_timeout = 1s;       // From connect to Login Accepted.
+  Duration login_timeout = 1s;       // From connect to Login Accepted; heartbeats extend it.
   Duration retry_interval = 50ms;    // The delay after every gateway has failed in turn.
   Duration heartbeat_interval = 1s;
   std::size_t max_output_bytes = 4 << 20;

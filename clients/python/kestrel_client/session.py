@@ -22,7 +22,7 @@ class SessionConfig:
     """Times are in seconds."""
 
     silence_timeout: float = 0.3  # Gateways send a heartbeat every 0.1 s.
-    login_timeout: float = 1.0  # From connect to Login Accepted.
+    login_timeout: float = 1.0  # From connect to Login Accepted; heartbeats extend it.
     retry_interval: float = 0.05  # The delay after every gateway has failed in turn.
     heartbeat_interval: float = 1.0
     max_output_bytes: int = 4 << 20
@@ -209,7 +209,10 @@ class Session:
             self._on_end_of_session()
         elif packet_type == soup.DEBUG:
             self._on_debug(payload)
-        elif packet_type != soup.SERVER_HEARTBEAT:
+        elif packet_type == soup.SERVER_HEARTBEAT:
+            # Before Login Accepted, the grants are pending. Another login would queue behind them.
+            self._deadline = max(self._deadline, time.monotonic() + self._config.silence_timeout)
+        else:
             raise DecodeError(f"unexpected SoupBinTCP packet type {packet_type!r}")
 
     def _on_debug(self, payload: bytes) -> None:

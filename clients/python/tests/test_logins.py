@@ -1,5 +1,6 @@
 """Numbered logins, and what remains of pending cancels after another client."""
 
+import select
 import socket
 import time
 
@@ -227,3 +228,26 @@ def test_rejected_mass_cancel_is_pending_until_the_takeover(addresses, exchange)
     client.move_to_gateway(0)
     client.log_out()
     assert list(exchange.orders) == [(1, order_id)]
+
+
+def test_heartbeat_extends_the_login_timeout(monkeypatch):
+    def advance_time(seconds):
+        monkeypatch.setattr(time, "monotonic", lambda get_time=time.monotonic: get_time() + seconds)
+        client.poll_events()
+
+    def is_readable():
+        return bool(select.select([connection], [], [], 0)[0])
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        config = SessionConfig(silence_timeout=100, login_timeout=30)
+        client = Client(["{}:{}".format(*listener.getsockname())], "USER", PASSWORD, config=config)
+        client.poll_events()
+        with listener.accept()[0] as connection:
+            poll_until(client, is_readable)
+            connection.recv(4096)
+            connection.sendall(soup.encode_packet(soup.SERVER_HEARTBEAT))
+            client.poll_events(0.1)
+            advance_time(40)
+            assert not is_readable()
+            advance_time(70)
+            assert connection.recv(4096) == b""

@@ -62,6 +62,8 @@ Session* SessionTable::start_session(const PendingLogin& login, const Login& cre
   Session& session = entry->second;
   if (login.connection != nullptr) {
     attach_session(*login.connection, session);
+    // A client that gave up now would repeat every request, and so prolong an overload.
+    login.connection->reports_waits |= login.numbering.has_value();
   }
   session.start(terms, login.excluded_indexes.value_or(AccountIndexSet{}));
   return &session;

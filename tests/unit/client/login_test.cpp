@@ -88,6 +88,18 @@ TEST_F(LoginTest, StopsIfOnlyAnUnusedAccountIsGranted) {
   EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
 }
 
+TEST_F(LoginTest, HeartbeatsExtendTheLoginTimeout) {
+  advance_time(0s);
+  const Duration interval = kConfig.silence_timeout / 2;
+  for (Duration elapsed{}; elapsed < 2 * kConfig.login_timeout; elapsed += interval) {
+    advance_time(interval);
+    receive_packet(kServerHeartbeat);
+  }
+  EXPECT_EQ(get_login_name(), "T000000001");
+  advance_time(kConfig.silence_timeout);
+  EXPECT_EQ(get_login_name(), "T000000002");
+}
+
 TEST_F(LoginTest, GrantOfAnAbandonedLoginDoesNotCount) {
   advance_time(0s);
   receive_packet(kDebug, "grant=0,1,0");

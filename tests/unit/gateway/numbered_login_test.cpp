@@ -88,6 +88,16 @@ TEST_F(NumberedLoginTest, RunIsTheDefaultClientToken) {
   EXPECT_EQ(client.get_last_report<ouch::AccountQueryResponse>().prior_epoch, Epoch{1});
 }
 
+TEST_F(NumberedLoginTest, GetsHeartbeatsWhileItsGrantsArePendingButNotBefore) {
+  start_sequencer_outage();
+  TestClient client = connect_client(make_numbered_login("TRADER", {kRun, 1}));
+  EXPECT_THAT(client.receive_packets(300ms), IsEmpty());
+  EXPECT_EQ(client.get_heartbeat_count(), 0);
+  delay_acquire_requests();
+  EXPECT_THAT(client.receive_packets(400ms), IsEmpty());
+  EXPECT_GE(client.get_heartbeat_count(), 2);
+}
+
 TEST_F(NumberedLoginTest, ResumeGetsNoGrant) {
   TestClient first = start_numbered_session({kRun, 1});
   EXPECT_THAT(connect_client(make_resume(first.get_session_name())).receive_packets(),
