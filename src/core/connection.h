@@ -29,10 +29,6 @@ class ConnectionTransport {
   /// Returns the client's IPv4 address, or 0 if it has none.
   [[nodiscard]] virtual std::uint32_t get_peer_address(ConnectionId /*connection_id*/) { return 0; }
 
-  /// During on_data, returns how long the newest of those bytes waited to be read, or 0 if that is
-  /// unknown.
-  [[nodiscard]] virtual Duration get_input_age(ConnectionId /*connection_id*/) { return {}; }
-
   /// Before the first write, returns the time since the client connected, or 0 if that is unknown.
   [[nodiscard]] virtual Duration get_connection_age(ConnectionId /*connection_id*/) { return {}; }
 
@@ -46,7 +42,7 @@ class ConnectionTransport {
   [[nodiscard]] virtual bool has_peer_closed(ConnectionId /*connection_id*/) { return false; }
 
   /// Returns how many written bytes the client's TCP has yet to acknowledge, or 0 if that is
-  /// unknown. Also valid during on_disconnect.
+  /// unknown.
   [[nodiscard]] virtual std::size_t get_unacknowledged_size(ConnectionId /*connection_id*/) {
     return 0;
   }

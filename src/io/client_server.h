@@ -27,9 +27,6 @@ class ClientServer final : public ConnectionTransport {
   std::uint32_t get_peer_address(ConnectionId connection_id) override {
     return get_server(connection_id).get_peer_address(connection_id);
   }
-  Duration get_input_age(ConnectionId connection_id) override {
-    return get_server(connection_id).get_input_age(connection_id);
-  }
   Duration get_connection_age(ConnectionId connection_id) override {
     return get_server(connection_id).get_connection_age(connection_id);
   }

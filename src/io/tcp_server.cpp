@@ -24,12 +24,6 @@ tcp_info get_tcp_info(const FileDescriptor& socket) {
   return info;
 }
 
-std::size_t query_unacknowledged_size(const FileDescriptor& socket) {
-  int byte_count = 0;
-  ::ioctl(socket.get(), TIOCOUTQ, &byte_count);
-  return byte_count;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<TcpServer>> TcpServer::open(const SocketAddress& address,
@@ -231,7 +225,6 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   const ClockReading now = clock.read();
   const bool is_open = connection.is_open();
   if (!size) {
-    final_unacknowledged_size_ = query_unacknowledged_size(connection.socket);
     release_connection(connection_id);
     if (is_open) {
       handler.on_disconnect(connection_id, now);
@@ -239,7 +232,6 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   } else if (*size > 0 && is_open) {
     socket_wait_timer_.add_item(receive_time, *size);
     socket_wait_timer_.finish_batch(now.wall);
-    input_age_ = now.wall - std::min(receive_time, now.wall);
     handler.on_data(connection_id, Bytes{read_buffer_}.first(*size), now);
   }
   return size.value_or(0);
@@ -269,8 +261,9 @@ bool TcpServer::has_peer_closed(ConnectionId connection_id) {
 }
 
 std::size_t TcpServer::get_unacknowledged_size(ConnectionId connection_id) {
-  const FileDescriptor& socket = connections_.at(to_underlying(connection_id)).socket;
-  return socket.is_open() ? query_unacknowledged_size(socket) : final_unacknowledged_size_;
+  int byte_count = 0;
+  ::ioctl(get_open_connection(connection_id).socket.get(), TIOCOUTQ, &byte_count);
+  return byte_count;
 }
 
 TcpServer::Connection& TcpServer::get_open_connection(ConnectionId connection_id) {

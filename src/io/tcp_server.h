@@ -52,9 +52,6 @@ class TcpServer final : public ConnectionTransport {
   [[nodiscard]] SocketAddress get_address() const { return get_local_address(listener_); }
   /// Returns the client's IPv4 address without its port, or 0 if the connection has been reset.
   [[nodiscard]] std::uint32_t get_peer_address(ConnectionId connection_id) override;
-  [[nodiscard]] Duration get_input_age(ConnectionId /*connection_id*/) override {
-    return input_age_;
-  }
   [[nodiscard]] Duration get_connection_age(ConnectionId connection_id) override;
   [[nodiscard]] bool has_pending_connections() override { return is_readable(listener_); }
   [[nodiscard]] bool has_unread_input(ConnectionId connection_id) override;
@@ -98,8 +95,6 @@ class TcpServer final : public ConnectionTransport {
   std::optional<MonotonicTime> accept_retry_time_;  // Set while the listener is not polled.
   std::array<epoll_event, 32> events_{};
   std::array<std::byte, kMaxReadSize> read_buffer_{};
-  Duration input_age_{};                       // Of the newest segment in `read_buffer_`.
-  std::size_t final_unacknowledged_size_ = 0;  // Of the connection in on_disconnect.
   StageTimer socket_wait_timer_;
   Metric& connection_count_;
   Metric& read_count_;

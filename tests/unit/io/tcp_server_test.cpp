@@ -193,22 +193,14 @@ TEST_P(TcpServerTest, ReportsUnreadInputUntilItIsDelivered) {
   EXPECT_FALSE(server_->has_unread_input(kFirstId));
 }
 
-TEST_P(TcpServerTest, ReportsTheAgeOfInputAndACloseBehindIt) {
+TEST_P(TcpServerTest, ReportsACloseBehindUnreadInput) {
   FileDescriptor client = connect_client();
   EXPECT_FALSE(server_->has_peer_closed(kFirstId));
   ASSERT_EQ(write_socket(client, to_payload("login")), 5);
   client = {};
   ASSERT_TRUE(wait_until([&] { return server_->has_peer_closed(kFirstId); }));
   EXPECT_TRUE(received_.empty());
-  // The kernel enables receive timestamps asynchronously, so the first input may have none.
   EXPECT_TRUE(serve_until([&] { return disconnect_count_ == 1; }));
-  client = connect_client();
-  EXPECT_TRUE(wait_until([&] {
-    EXPECT_EQ(write_socket(client, to_payload("a")), 1);
-    std::this_thread::sleep_for(20ms);
-    server_->deliver_events(*this, clock_);
-    return server_->get_input_age(kFirstId) >= 10ms;
-  }));
 }
 
 }  // namespace
