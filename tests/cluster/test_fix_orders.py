@@ -11,7 +11,8 @@ import pytest
 from kestrel_client import parse_price
 from support.cluster import run_kestrel
 from support.fix import format_time, log_on, make_order, make_status_request, roll_day
-from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
+from support.risk_desk import RiskDesk
+from support.session import FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
 
 
@@ -172,6 +173,27 @@ def test_open_orders_are_restated_after_the_state_is_lost(fix_adapter, initiator
     initiator.send_cancel("b", "OUCH-1")
     initiator.expect_message(ExecType=4, OrderID="U00001-1")
     assert initiator.enter_order("c")["OrderID"] == "U00001-2"
+
+
+def test_each_unsolicited_cancel_names_its_cause(fix_adapter, initiator):
+    def expect_cancel(client_order_id, text):
+        initiator.expect_message(ExecType=4, ClOrdID=client_order_id, Text=text)
+
+    desk = RiskDesk(fix_adapter.cluster)
+    initiator.enter_order("band")
+    desk.apply_action("instrument set-bands", SYMBOLS[0], "80", "99")
+    expect_cancel("band", "price_band")
+    desk.apply_action("instrument set-bands", SYMBOLS[0], "90", "110")
+    desk.apply_action("account set-limits 1 --self-trade-prevention cancel_newest")
+    initiator.enter_order("buy")
+    initiator.enter_order("own_sell", Side=2)
+    expect_cancel("own_sell", "self_trade")
+    desk.apply_action("account cancel-orders 1")
+    expect_cancel("buy", "supervisory")
+    open_session(fix_adapter.cluster, LARGE_ACCOUNT_IDS[0]).enter_order(
+        FULL_QUANTITY, price=parse_price("110"))
+    initiator.enter_order("whole_balance", Side=2, OrderQty=FULL_QUANTITY)
+    expect_cancel("whole_balance", "reserve_price")
 
 
 def test_kill_switch_and_day_roll_are_reported(fix_adapter, initiator):

@@ -118,10 +118,8 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
                                        state_.mass_cancel_request_index}),
                              change);
   } else if (report.reason == CancelReason::kImmediateOrCancel ||
-             (report.reason == CancelReason::kReservePrice && order->is_immediate)) {
+             report.reason == CancelReason::kReservePrice) {
     refusal_check_.on_exposure_change(order->request_index, change);
-  } else if (report.reason == CancelReason::kReservePrice) {
-    refusal_check_.on_price_cancel(order->request_index, change);
   }
 }
 

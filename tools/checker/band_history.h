@@ -38,8 +38,6 @@ class BandHistory {
     return {};
   }
 
-  [[nodiscard]] bool is_empty() const { return bands_.empty(); }
-
  private:
   struct Band {
     Sequence sequence{};

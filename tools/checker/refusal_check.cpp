@@ -126,9 +126,7 @@ Money RefusalCheck::compute_available_amount(const AccountState& account,
                        replay.get_withdrawn_amount(refusal.sequence));
   const Money uncommitted_withdrawals =
       clamp_to_balance(requested_withdrawals_ - replay.get_withdrawn_amount(kMaxSequence));
-  const Money exposure =
-      refusal.exposure + (account.shard.bands.is_empty() ? refusal.price_cancel_change : Money{});
-  return replay.get_highest_limit(refusal.sequence, refusal.sequence) - exposure -
+  return replay.get_highest_limit(refusal.sequence, refusal.sequence) - refusal.exposure -
          concurrent_withdrawals - uncommitted_withdrawals;
 }
 

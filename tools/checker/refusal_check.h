@@ -26,14 +26,6 @@ class RefusalCheck {
   /// Like on_exposure_change, for a reduction, which may have overtaken a request that is held.
   void on_cancel(AccountState& account, RequestIndex cause_index, Money amount);
 
-  /// Like on_exposure_change, for a day order's cancel at its reserve price. A new band, which no
-  /// request causes, gives the same reason, so it counts only in a history that sets no band.
-  void on_price_cancel(RequestIndex cause_index, Money amount) {
-    for (Refusal& refusal : get_later_refusals(cause_index)) {
-      refusal.price_cancel_change += amount;
-    }
-  }
-
   /// The outcome of request `request_index` will never be known, so later rejects are not checked.
   void on_request_in_doubt(const AccountState& account, RequestIndex request_index);
 
@@ -50,7 +42,6 @@ class RefusalCheck {
     Sequence sequence{};
     Sequence last_concurrent_sequence = kMaxSequence;  // Later withdrawals are not concurrent.
     Money exposure;
-    Money price_cancel_change;  // Not included in `exposure`.
     Money required_amount;
   };
 

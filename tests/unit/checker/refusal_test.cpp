@@ -118,6 +118,7 @@ TEST_P(Scenario, CancelAtTheReservePriceIsCredited) {
   accept_order(1, {10, 100, Side::kSell});
   refuse_order(2, {});
   receive_cancel(1, 10, CancelReason::kReservePrice);
+  publish_band(ouch::kBlankSymbol, 90, 110);
   expect_findings({{Promise::kNoWrongRefusal, "order 2"}});
 }
 
@@ -125,7 +126,7 @@ TEST_P(Scenario, CancelByANewBandIsNotCredited) {
   log_in();
   accept_order(1, {10, 100, Side::kSell});
   refuse_order(2, {});
-  receive_cancel(1, 10, CancelReason::kReservePrice);
+  receive_cancel(1, 10, CancelReason::kPriceBand);
   publish_band(ouch::kBlankSymbol, 101, 110);
   expect_findings({});
 }
