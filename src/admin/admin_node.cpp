@@ -52,6 +52,14 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
   request.attempts.push_back({poll_time_ + 2 * kSubmitTimeout, std::move(on_reply)});
 }
 
+void AdminNode::request_action_time(TimeHandler on_time) {
+  if (time_handlers_.size() >= kMaxPendingCount) {
+    return on_time(std::nullopt);
+  }
+  time_handlers_.emplace(++last_time_tag_, std::move(on_time));
+  channel_.send_message(ActionTimeRequest{.tag = last_time_tag_});
+}
+
 std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id) const {
   const auto entry = pending_requests_.find(request_id);
   const auto reply = entry == pending_requests_.end() ? std::nullopt : entry->second.reply;
@@ -67,8 +75,8 @@ void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
     reset_count_.add();
     fail_pending_requests();
   }
-  while (const auto reply = consume_value<AdminReply>(delivery.messages)) {
-    record_reply(*reply);
+  for (Bytes message; !(message = consume_message(delivery.messages)).empty();) {
+    on_message(message);
   }
 }
 
@@ -103,9 +111,24 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.attempt_id = key.attempt_id;
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
-    channel_.send_message(request);
+    if (batch.size() == 1) {
+      channel_.send_message(OrderedAdminRequest{.issue_time = key.issue_time, .request = request});
+    } else {
+      channel_.send_message(request);
+    }
   }
   request_count_.add();
+}
+
+void AdminNode::on_message(Bytes message) {
+  if (get_message_type(message) == MessageType::kAdminReply) {
+    record_reply(load_value<AdminReply>(message));
+  } else if (get_message_type(message) == MessageType::kActionTimeReply) {
+    const auto reply = load_value<ActionTimeReply>(message);
+    if (const auto entry = time_handlers_.extract(reply.tag)) {
+      entry.mapped()(reply.time);
+    }
+  }
 }
 
 void AdminNode::record_reply(const AdminReply& reply) {
@@ -145,6 +168,9 @@ void AdminNode::fail_request(RequestId request_id) {
 void AdminNode::fail_pending_requests() {
   while (!pending_requests_.empty()) {
     fail_request(pending_requests_.begin()->first);
+  }
+  for (const auto& [tag, on_time] : std::exchange(time_handlers_, {})) {
+    on_time(std::nullopt);
   }
 }
 

@@ -8,7 +8,7 @@
 
 #include "admin/actions/request_id.h"
 #include "channel/channel_client.h"
-#include "wire/sequencer_messages.h"
+#include "wire/admin_messages.h"
 
 namespace kestrel::admin {
 
@@ -17,6 +17,7 @@ namespace kestrel::admin {
 class AdminNode final : public Node {
  public:
   using ReplyHandler = std::function<void(const AdminReply&)>;
+  using TimeHandler = std::function<void(std::optional<WallTime>)>;
 
   /// An attempt that is unanswered this long has an unknown outcome.
   static constexpr Duration kSubmitTimeout = 8s;
@@ -31,6 +32,9 @@ class AdminNode final : public Node {
   /// dropped after kSubmitTimeout.
   void submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                     ReplyHandler on_reply);
+  /// Reads the sequencer's action clock. Calls `on_time` once, with std::nullopt if the channel is
+  /// reset or full.
+  void request_action_time(TimeHandler on_time);
   /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
   [[nodiscard]] std::optional<AdminReply> find_unconfirmed_reply(RequestId request_id) const;
 
@@ -62,6 +66,7 @@ class AdminNode final : public Node {
 
   [[nodiscard]] bool has_capacity(const AdminRequest& request) const;
   void send_batch(const RequestKey& key, std::span<const AdminRequest> batch);
+  void on_message(Bytes message);
   void record_reply(const AdminReply& reply);
   void answer_attempts(PendingRequest& request, const AdminReply& reply);
   void fail_request(RequestId request_id);
@@ -72,7 +77,9 @@ class AdminNode final : public Node {
   ChannelClient channel_;
   MonotonicTime poll_time_;
   std::map<RequestId, PendingRequest> pending_requests_;
-  std::size_t uncommitted_count_ = 0;  // Of `pending_requests_`.
+  std::size_t uncommitted_count_ = 0;                   // Of `pending_requests_`.
+  std::map<std::uint64_t, TimeHandler> time_handlers_;  // By ActionTimeRequest::tag.
+  std::uint64_t last_time_tag_ = 0;
   Metric& request_count_;
   Metric& refusal_count_;
   Metric& reset_count_;

@@ -69,6 +69,16 @@ std::shared_ptr<PendingReply> ClusterAccess::submit_batch(const RequestKey& key,
   return result;
 }
 
+std::future<std::optional<WallTime>> ClusterAccess::request_action_time() {
+  const auto result = std::make_shared<std::promise<std::optional<WallTime>>>();
+  auto future = result->get_future();
+  const auto set_time = [result](std::optional<WallTime> time) { result->set_value(time); };
+  if (!loop_.execute_task([&] { node_.request_action_time(set_time); })) {
+    set_time(std::nullopt);
+  }
+  return future;
+}
+
 std::optional<AdminReply> ClusterAccess::find_unconfirmed_reply(RequestId request_id) {
   std::optional<AdminReply> unconfirmed_reply;
   std::ignore =

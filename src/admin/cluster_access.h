@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <mutex>
 
 #include "admin/admin_node.h"
@@ -42,6 +43,8 @@ class ClusterAccess {
   /// Does not wait. The result gets the sequencer's final reply, or kUnavailable.
   [[nodiscard]] std::shared_ptr<PendingReply> submit_batch(const RequestKey& key,
                                                            std::span<const AdminRequest> batch);
+  /// Does not wait. As AdminNode::request_action_time.
+  [[nodiscard]] std::future<std::optional<WallTime>> request_action_time();
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
   /// As AdminNode::find_unconfirmed_reply.

@@ -130,7 +130,9 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
     add_action_defaults(values);
     KESTREL_RETURN_IF_ERROR(admin::check_request_id_encoding(values["request_id"]));
   }
-  const auto response = client->call_endpoint(endpoint, values, *upload);
+  const auto response = endpoint.kind == EndpointKind::kSetting
+                            ? client->call_ordered_endpoint(endpoint, values)
+                            : client->call_endpoint(endpoint, values, *upload);
   if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
     KESTREL_RETURN_IF_ERROR(response);
     return print_response(*response, options.is_json).map([&] {
@@ -142,10 +144,11 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
       [&](const HttpResponse& reply) { return print_response(reply, options.is_json); });
   if (!result) {
     constexpr int kUnknownOutcomeExitCode = 2;
-    print_error(fmt::format("{}\n{}. Repeat the command with --request-id {}",
-                            result.error().message,
-                            response ? "The action was applied" : "The outcome is unknown",
-                            format_json(values["request_id"])));
+    print_error(fmt::format(
+        "{}\n{}. Repeat the command with --request-id {}{}", result.error().message,
+        response ? "The action was applied" : "The outcome is unknown",
+        format_json(values["request_id"]),
+        values.contains("issue_time") ? " --issue-time " + values.value("issue_time", "") : ""));
     throw CLI::RuntimeError{kUnknownOutcomeExitCode};
   }
   print_warnings(*response, values);

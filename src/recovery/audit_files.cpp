@@ -8,6 +8,7 @@
 #include <fstream>
 #include <map>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "admin/audit/audit_mirror.h"
@@ -172,8 +173,14 @@ Result<> write_audit_file(const fs::path& path, std::span<const Json> records) {
 
 Result<> check_has_outcomes(const fs::path& directory, std::span<const CompletedRequest> requests) {
   const AuditedRequests audited_requests = read_audited_requests({&directory, 1});
+  // The sequence of a kill rises once the engines have confirmed it.
+  std::set<RequestId> audited_ids;
+  for (const auto& [sequence, key] : audited_requests) {
+    audited_ids.insert(key.id);
+  }
   for (const CompletedRequest& request : requests) {
-    if (request.sequence != Sequence{} && !audited_requests.contains(request.sequence)) {
+    if (request.sequence != Sequence{} && !audited_requests.contains(request.sequence) &&
+        !audited_ids.contains(request.request_id)) {
       return make_error("no other has the audit record of the action at sequence {}",
                         request.sequence);
     }

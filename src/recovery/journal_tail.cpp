@@ -87,27 +87,44 @@ void JournalTail::apply_held_events() {
   for (const StreamEvent& event : held_events_) {
     state_.publish_event(event);
   }
-  if (!held_events_.empty() && is_requested(held_events_.back())) {
-    record_request(held_events_.back());
+  if (!held_events_.empty()) {
+    const StreamEvent& event = held_events_.back();
+    if (is_requested(event)) {
+      record_request(event, event.sequence);
+    } else if (event.type == kKillConfirmed || event.type == kMarketChanged) {
+      record_completion(event);
+    }
   }
   held_events_.clear();
 }
 
-void JournalTail::record_request(const StreamEvent& event) {
+// The audit record has a kill or the end of a day at the event that completes it.
+void JournalTail::record_completion(const StreamEvent& completion) {
+  const auto entry = incomplete_events_.extract(completion.account_id);
+  if (entry && audited_requests_.contains(completion.sequence)) {
+    std::erase(unidentified_sequences_, entry.mapped().sequence);
+    record_request(entry.mapped(), completion.sequence);
+  }
+}
+
+void JournalTail::record_request(const StreamEvent& event, Sequence sequence) {
   admin::RequestKey key;
   if (is_transfer(event)) {
     const auto transfer = event.get_body<Transfer>();
     key = {transfer.request_id, transfer.request_id_high};
-  } else if (const auto entry = audited_requests_.find(event.sequence);
+  } else if (const auto entry = audited_requests_.find(sequence);
              entry != audited_requests_.end()) {
     key = entry->second;
   } else {
-    unidentified_sequences_.push_back(event.sequence);
+    unidentified_sequences_.push_back(sequence);
+    if (event.type == kAccountKilled || event.type == kMarketChanged) {
+      incomplete_events_.insert_or_assign(event.account_id, event);
+    }
     return;
   }
   CompletedRequest request{.request_id = key.id,
                            .request_hash = compute_request_hash(key.id, event),
-                           .sequence = event.sequence,
+                           .sequence = sequence,
                            .is_transfer = is_transfer(event),
                            .request_id_high = key.id_high};
   request.request_date = requests_.select_storage_date(request, get_date(read_clocks().wall));

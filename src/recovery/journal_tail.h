@@ -9,7 +9,7 @@
 
 namespace kestrel {
 
-/// The request ids of the audit record, by the sequence of each action's last event.
+/// The request ids of the audit record, by the sequence of each action's outcome.
 using AuditedRequests = std::map<Sequence, admin::RequestKey>;
 
 /// Applies events that only a trade journal has, in whole commands. A journal can end at any event,
@@ -29,12 +29,15 @@ class JournalTail {
 
  private:
   void apply_held_events();
-  void record_request(const StreamEvent& event);
+  void record_completion(const StreamEvent& completion);
+  /// `sequence` is that of the outcome.
+  void record_request(const StreamEvent& event, Sequence sequence);
 
   ExchangeState& state_;
   RequestLog& requests_;
   const AuditedRequests& audited_requests_;
   std::vector<StreamEvent> held_events_;
+  std::map<AccountId, StreamEvent> incomplete_events_;  // Unidentified kills and market changes.
   std::vector<Sequence> unidentified_sequences_;
 };
 

@@ -57,19 +57,22 @@ bool AdminActions::reset_for_new_day(std::size_t index) {
   return true;
 }
 
-// The replies come last, so that a query that follows one sees the closed market or the kill.
-void AdminActions::on_command_applied(NodeId engine, Sequence sequence) {
+std::vector<StreamEvent> AdminActions::on_command_applied(NodeId engine, Sequence sequence) {
   commands_.on_command_applied(engine, sequence);
+  std::vector<StreamEvent> events;
+  const auto publish_event = [&](const StreamEvent& event) {
+    state_.publish_events({&events.emplace_back(event), 1});
+  };
   MarketState market = state_.get_market();
   if (market.phase == MarketPhase::kClosing && commands_.is_confirmed(market_sequence_)) {
     market.phase = MarketPhase::kClosed;
-    state_.publish_event(make_event(kMarketChanged, kNoAccount, market));
+    publish_event(make_event(kMarketChanged, kNoAccount, market));
   }
   while (!pending_kills_.empty() && commands_.is_confirmed(pending_kills_.front().sequence)) {
-    state_.publish_event({.account_id = pending_kills_.front().account_id, .type = kKillConfirmed});
+    publish_event({.account_id = pending_kills_.front().account_id, .type = kKillConfirmed});
     pending_kills_.pop_front();
   }
-  commands_.send_due_replies(engine);
+  return events;
 }
 
 void AdminActions::save_state(CheckpointWriter& checkpoint) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "sequencer/engine_commands.h"
 #include "sequencer/exchange_state.h"
@@ -28,7 +29,9 @@ class AdminActions {
   /// Prepares one account or instrument for a market open. Returns false, and does nothing, if
   /// `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index);
-  void on_command_applied(NodeId engine, Sequence sequence);
+  /// Returns the events that the confirmation has published: a closed market and confirmed kills.
+  /// Sends no reply.
+  [[nodiscard]] std::vector<StreamEvent> on_command_applied(NodeId engine, Sequence sequence);
 
   [[nodiscard]] bool are_kills_confirmed() const { return commands_.is_confirmed(kill_sequence_); }
 

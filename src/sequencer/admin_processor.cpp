@@ -33,7 +33,21 @@ AdminProcessor::AdminProcessor(const Genesis& genesis, ExchangeState& state,
       withdrawals_{state, channels},
       actions_{state, suspended_owners, commands_, withdrawals_} {}
 
-void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTime time) {
+void AdminProcessor::on_message(NodeId peer, Bytes message, WallTime time) {
+  const MessageType type = get_message_type(message);
+  if (type == MessageType::kAdminRequest) {
+    on_request(peer, load_value<AdminRequest>(message), time);
+  } else if (type == MessageType::kOrderedAdminRequest) {
+    const auto ordered = load_value<OrderedAdminRequest>(message);
+    on_request(peer, ordered.request, time, ordered.issue_time);
+  } else if (type == MessageType::kActionTimeRequest) {
+    channels_.send_message(peer, ActionTimeReply{.tag = load_value<ActionTimeRequest>(message).tag,
+                                                 .time = action_times_.read_clock(time)});
+  }
+}
+
+void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTime time,
+                                std::optional<WallTime> issue_time) {
   Batch& batch = batches_[peer];
   if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
     batch.push_back(request);
@@ -46,7 +60,8 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTi
                                  .is_transfer = is_transfer(request.event),
                                  .request_date = get_expiry_date(request, time),
                                  .request_id_high = request.request_id_high};
-  active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time});
+  active_.emplace(
+      ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time, issue_time});
   XXH3_64bits_reset(hash_state_.get());
   resume_request();
 }
@@ -69,6 +84,21 @@ void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDeci
     commands_.reply_when_applied(gateway, request, false);
   }
   complete_request(withdrawal->peer, request);
+}
+
+// The replies come last, so that a query that follows one sees the closed market or the kill.
+void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
+  for (const StreamEvent& completion : actions_.on_command_applied(engine, sequence)) {
+    awaited_bounds_.take_requests(completion.account_id, [&](CompletedRequest request) {
+      commands_.raise_reply_sequence(request.sequence, completion.sequence);
+      if (commands_.is_confirmed(request.sequence)) {
+        request.engine_mask = 0;  // A repeat must not wait for the commands in between.
+      }
+      request.sequence = completion.sequence;
+      request_log_.update_confirmation(request);
+    });
+  }
+  commands_.send_due_replies(engine);
 }
 
 void AdminProcessor::on_channel_closed(NodeId peer) {
@@ -110,6 +140,8 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kAdminActions, actions_);
   save_section(checkpoint, SectionTag::kAdminBatches, batches_);
   save_section(checkpoint, SectionTag::kRequestLog, request_log_);
+  save_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
+  save_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -119,6 +151,8 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_section(checkpoint, SectionTag::kAdminActions, actions_);
   load_section(checkpoint, SectionTag::kAdminBatches, batches_);
   load_section(checkpoint, SectionTag::kRequestLog, request_log_);
+  load_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
+  load_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
 }
 
 void AdminProcessor::load_v1_state(Bytes& checkpoint) {
@@ -208,6 +242,9 @@ void AdminProcessor::admit_request() {
     end_active_request();
   } else if (const RequestStatus status = check_admission(); status != kOk) {
     refuse_active_request(status);
+  } else if (active_->issue_time &&
+             action_times_.is_superseded(active_->batch[0], *active_->issue_time)) {
+    complete_active_request(kSuperseded);
   } else if (active_->batch.size() > 1) {
     active_->dry_run = std::make_unique<DryRun>(state_);
     begin_phase(&AdminProcessor::check_part);
@@ -251,6 +288,17 @@ RequestStatus AdminProcessor::check_admission() const {
   return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);
 }
 
+void AdminProcessor::record_ordered_action() {
+  const StreamEvent& event = active_->batch[0].event;
+  action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time);
+  if ((event.type == EventType::kAccountKilled &&
+       state_.find_ledger(event.account_id)->is_kill_pending) ||
+      (event.type == EventType::kMarketChanged && !is_market_open(event))) {
+    active_->outcome.engine_mask = EngineCommands::kAllEngines;  // As its completion requires.
+    awaited_bounds_.add_request(event.account_id, active_->outcome);
+  }
+}
+
 void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
   const AccountLedger ledger = *state_.find_ledger(event.account_id);
   if (!ledger.is_killed) {
@@ -283,6 +331,9 @@ void AdminProcessor::complete_request(NodeId peer, CompletedRequest request,
 
 void AdminProcessor::complete_active_request(RequestStatus status, std::size_t refused_index) {
   active_->outcome.status = status;
+  if (status == kOk && active_->issue_time) {
+    record_ordered_action();
+  }
   if (active_->batch[0].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
     active_->outcome.request_date =
         request_log_.select_storage_date(active_->outcome, get_date(active_->time));

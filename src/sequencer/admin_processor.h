@@ -6,8 +6,10 @@
 #include <memory>
 #include <optional>
 
+#include "sequencer/action_times.h"
 #include "sequencer/admin_actions.h"
 #include "sequencer/admin_validation.h"
+#include "sequencer/awaited_bounds.h"
 #include "sequencer/request_log.h"
 
 namespace kestrel {
@@ -19,15 +21,13 @@ class AdminProcessor {
   AdminProcessor(const Genesis& genesis, ExchangeState& state, SuspendedOwners& suspended_owners,
                  ChannelTable& channels);
 
-  /// `time` is that of the log entry.
-  void on_request(NodeId peer, const AdminRequest& request, WallTime time);
+  /// `message` is from an admin node, and `time` is that of its log entry.
+  void on_message(NodeId peer, Bytes message, WallTime time);
   [[nodiscard]] bool has_unfinished_request() const { return active_.has_value(); }
   void resume_request();
 
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
-  void on_command_applied(NodeId engine, Sequence sequence) {
-    actions_.on_command_applied(engine, sequence);
-  }
+  void on_command_applied(NodeId engine, Sequence sequence);
   void on_channel_closed(NodeId peer);
   /// Ends an open day, as if the risk desk had asked for it.
   void close_market();
@@ -52,12 +52,16 @@ class AdminProcessor {
     Batch& batch;
     CompletedRequest outcome;
     AccountIndex existing_account_count = 0;
-    WallTime time;  // Of the log entry.
+    WallTime time;                       // Of the log entry.
+    std::optional<WallTime> issue_time;  // Only of an OrderedAdminRequest.
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;
     StreamEvent market_open;  // Committed once the accounts are reset.
   };
+
+  void on_request(NodeId peer, const AdminRequest& request, WallTime time,
+                  std::optional<WallTime> issue_time = std::nullopt);
 
   void hash_part(std::size_t index);
   void check_part(std::size_t index);
@@ -68,6 +72,7 @@ class AdminProcessor {
   void admit_request();
   [[nodiscard]] bool answer_duplicate(NodeId peer, const CompletedRequest& request);
   [[nodiscard]] RequestStatus check_admission() const;
+  void record_ordered_action();
   void begin_withdrawal(const StreamEvent& event);
   void complete_request(NodeId peer, CompletedRequest request, std::size_t refused_index = 0);
   void complete_active_request(RequestStatus status, std::size_t refused_index = 0);
@@ -81,6 +86,8 @@ class AdminProcessor {
   EngineCommands commands_;
   PendingWithdrawals withdrawals_;
   AdminActions actions_;
+  ActionTimes action_times_;
+  AwaitedBounds awaited_bounds_;
   std::map<NodeId, Batch> batches_;  // What each peer has sent of its next request.
   std::optional<ActiveRequest> active_;
   std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_{XXH3_createState(),

@@ -35,11 +35,27 @@ void EngineCommands::send_due_replies(NodeId engine) {
     const EngineMask awaited = pending.reply.unconfirmed_engines & (EngineMask{1} << engine.index);
     if (awaited != select_unconfirmed_engines(pending.reply.sequence, awaited)) {
       pending.reply.unconfirmed_engines &= ~awaited;
+      if (pending.awaits_added_engines) {
+        pending.reply.unconfirmed_engines =
+            select_unconfirmed_engines(pending.reply.sequence, kAllEngines);
+      }
       send_reply(pending);
     }
   }
   std::erase_if(pending_replies_,
                 [](const PendingReply& pending) { return pending.reply.unconfirmed_engines == 0; });
+}
+
+void EngineCommands::raise_reply_sequence(Sequence old_sequence, Sequence new_sequence) {
+  for (PendingReply& pending : pending_replies_) {
+    if (pending.reply.sequence == old_sequence) {
+      pending.reply.sequence = new_sequence;
+      if (is_confirmed(old_sequence)) {
+        pending.reply.unconfirmed_engines = 0;  // send_due_replies erases it.
+        send_reply(pending);
+      }
+    }
+  }
 }
 
 // Past the capacity the reply is left to a retry: a kill switch is never refused for capacity.
@@ -52,7 +68,8 @@ void EngineCommands::reply_when_applied(NodeId peer, const CompletedRequest& req
        .request_id = request.request_id,
        .sequence = request.sequence,
        .unconfirmed_engines = select_unconfirmed_engines(request.sequence, request.engine_mask)},
-      peer};
+      peer,
+      request.engine_mask == kAllEngines};
   send_reply(pending);
   const auto is_same_request = [&](const PendingReply& other) {
     return other.peer == peer && other.reply.request_id == request.request_id;

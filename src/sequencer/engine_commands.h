@@ -12,6 +12,9 @@ namespace kestrel {
 /// its events.
 class EngineCommands {
  public:
+  /// As an outcome's `engine_mask`, it includes the engines that are added before its reply.
+  static constexpr EngineMask kAllEngines = ~EngineMask{0};
+
   explicit EngineCommands(ChannelTable& channels) : channels_{channels} {}
 
   /// `event` is published.
@@ -20,10 +23,13 @@ class EngineCommands {
   void on_command_applied(NodeId engine, Sequence sequence);
   /// Sends the replies that the last confirmation of `engine` has changed.
   void send_due_replies(NodeId engine);
+  /// Gives the withheld replies that have `old_sequence` the later `new_sequence`. They are sent
+  /// if every engine has confirmed `old_sequence`.
+  void raise_reply_sequence(Sequence old_sequence, Sequence new_sequence);
   void reply_when_applied(NodeId peer, const CompletedRequest& request, bool is_duplicate);
 
   /// Returns whether each of `engines` has applied its commands through `sequence`.
-  [[nodiscard]] bool is_confirmed(Sequence sequence, EngineMask engines = ~EngineMask{0}) const {
+  [[nodiscard]] bool is_confirmed(Sequence sequence, EngineMask engines = kAllEngines) const {
     return select_unconfirmed_engines(sequence, engines) == 0;
   }
 
@@ -36,7 +42,8 @@ class EngineCommands {
   struct PendingReply {
     AdminReply reply;
     NodeId peer;
-    std::uint32_t padding = 0;
+    Flag awaits_added_engines = false;
+    std::array<std::uint8_t, 3> padding{};
   };
 
   [[nodiscard]] EngineMask select_unconfirmed_engines(Sequence sequence, EngineMask engines) const;

@@ -71,6 +71,15 @@ void RequestLog::add_request(const CompletedRequest& request, bool keeps_min_cou
   chosen_requests_.push_back(request);
 }
 
+void RequestLog::update_confirmation(const CompletedRequest& request) {
+  if (const Location* location = locations_.find({request.request_id, request.request_id_high})) {
+    CompletedRequest& outcome = location->is_dated ? dated_slots_[location->index].request
+                                                   : chosen_requests_[location->index];
+    outcome.sequence = request.sequence;
+    outcome.engine_mask = request.engine_mask;
+  }
+}
+
 void RequestLog::copy_to_genesis(Genesis& genesis, Date today) const {
   std::ranges::copy(chosen_requests_.get_view(), std::back_inserter(genesis.completed_requests));
   std::uint64_t index = newest_index_;

@@ -38,6 +38,8 @@ class RequestLog {
   /// the capacity. Without `keeps_min_count`, as for the log entries of earlier releases, the date
   /// of `request` expires all older ids at once.
   void add_request(const CompletedRequest& request, bool keeps_min_count = false);
+  /// Sets `sequence` and `engine_mask` of the outcome with the id of `request`, if it has one.
+  void update_confirmation(const CompletedRequest& request);
 
   /// Makes the generation that starts from `genesis` continue this log.
   void copy_to_genesis(Genesis& genesis, Date today = get_date(read_clocks().wall)) const;

@@ -123,8 +123,8 @@ void Sequencer::on_message(NodeId peer, Bytes message) {
   } else if (type == MessageType::kCommandApplied && peer.role == Role::kEngine &&
              peer.index < state_.get_market().engine_count) {
     admin_.on_command_applied(peer, load_value<CommandApplied>(message).sequence);
-  } else if (type == MessageType::kAdminRequest && peer.role == Role::kAdmin) {
-    admin_.on_request(peer, load_value<AdminRequest>(message), command_time_.wall);
+  } else if (peer.role == Role::kAdmin) {
+    admin_.on_message(peer, message, command_time_.wall);
   }
 }
 

@@ -210,7 +210,7 @@ def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
     status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/day/end",
                                                          '{"day_number": 1}')
     assert status == 503 and "cannot record the action" in text
-    assert desk.fetch_json("account kill 1")["sequence"] == 1
+    assert desk.fetch_json("account kill 1")["sequence"] == 2  # That of its confirmation.
     cluster.nodes["admin-0"].wait_for_log_message("cannot record {")
     wait_for_value(lambda: cluster.nodes["admin-0"].fetch_status()["state"], "failed")
 

@@ -147,13 +147,13 @@ def test_unconfirmed_kill_is_retried_until_its_outcome(cluster, console):
     console.find_element(".brand").click()
     console.wait_for_text("#killed-accounts", r"3\s+kill not yet confirmed")
     console.open_account(4)
+    assert "Kill account 3: not yet confirmed" in console.read_text("#action-result")
     cluster.start_nodes()
     desk = RiskDesk(cluster)
     wait_for_value(lambda: {record["outcome"] for record in desk.fetch_audit_records()},
                    {"applied", "duplicate"})
-    assert not console.read_text("#action-result")
-    console.open_account(3)
     console.wait_for_text("#action-result", "Kill account 3: confirmed")
+    console.open_account(3)
     console.wait_for_text("#account-actions", "account kill.*applied.*attempts$")
 
 
@@ -277,7 +277,6 @@ def test_unconfirmed_kills_leave_connections_for_further_requests(cluster, conso
     console.wait_for_text("#killed-accounts", r"8\s+kill not yet confirmed")
     assert 0 < console.browser.execute_script("return maxOpenCount") <= 3
     cluster.start_nodes()
-    console.open_account(1)
     console.wait_for_text("#action-result", "Kill account 1: confirmed")
 
 
@@ -339,3 +338,112 @@ def test_sequences_above_the_precision_of_a_double_are_exact(cluster, console):
     for selector in ["#action-result", "#account-events", "#account-exposure"]:
         console.wait_for_text(selector, str(sequence))
     console.wait_for_text("#account-actions", re.escape(reason))
+
+
+# Makes `fetch` hold each action's request until the test calls its entry of `heldRequests`.
+HOLD_ACTIONS = """
+    window.fetchResponse = fetch.bind(window);
+    window.heldRequests = [];
+    window.fetch = (url, options) => options.method !== "POST" ? fetchResponse(url, options) :
+      new Promise((resolve) => heldRequests.push(() => resolve(fetchResponse(url, options))));"""
+
+
+def wait_for_final_statuses(console):
+    wait_until(lambda: not re.search("sent…|not yet", console.read_text("#action-result")))
+
+
+def test_reinstatement_during_an_outage_does_not_undo_a_later_kill(cluster, console):
+    desk = RiskDesk(cluster)
+    desk.run_command("account kill 3")
+    console.open_account(3)
+    console.wait_for_text("#account-state", "killed")
+    kill_nodes(cluster.get_nodes("admin"))
+    console.send_action("#reinstate")
+    console.open_account(4)
+    console.open_account(3)
+    # Only the kill's retries get through at first.
+    console.browser.execute_script("""
+        const fetchResponse = fetch;
+        window.isHeld = true;
+        window.fetch = (url, options) => isHeld && /action.time|reinstate/.test(url) ?
+          Promise.reject(new Error()) : fetchResponse(url, options);""")
+    console.send_action("#kill")
+    cluster.start_nodes()
+    console.wait_for_text("#action-result", "Kill account 3: confirmed")
+    console.browser.execute_script("isHeld = false")
+    wait_for_final_statuses(console)
+    assert "Reinstate account 3: refused" in console.read_text("#action-result")
+    assert desk.fetch_json("account show 3")["killed"]
+
+
+def test_limit_that_the_network_delays_does_not_undo_a_later_one(cluster, console):
+    console.open_account(3)
+    console.browser.execute_script(HOLD_ACTIONS)
+    console.send_action("#set-limits", max_open_orders="9")
+    wait_until(lambda: console.browser.execute_script("return heldRequests.length"))
+    desk = RiskDesk(cluster)
+    desk.run_command("account set-limits 3 --max-open-orders 1")
+    console.browser.execute_script("heldRequests.forEach((send) => send()); fetch = fetchResponse")
+    wait_for_final_statuses(console)
+    assert "refused: account 3: a later action" in console.read_text("#action-result")
+    assert desk.fetch_json("account show 3")["limits"]["max_open_orders"] == 1
+
+
+def test_double_click_does_not_confirm_a_refilled_form(cluster, console):
+    console.open_account(3)
+    console.send_action("#withdraw", amount="2000000")
+    console.wait_for_text("#action-result", "refused")
+    # A second tap or key press has no click count.
+    assert console.browser.execute_script("""
+        document.querySelector("#withdraw").click();
+        document.querySelector("#confirm").click();
+        return document.querySelector("#confirmation").open;""")
+    button = console.find_element("#confirm")
+    wait_until(button.is_enabled)
+    for event_type in ["mousePressed", "mouseReleased"]:
+        console.browser.execute_cdp_cmd("Input.dispatchMouseEvent", {
+            "type": event_type, "button": "left", "clickCount": 2,
+            "x": button.rect["x"] + 5, "y": button.rect["y"] + 5})
+    assert console.read_text("#confirmation-title")
+    RiskDesk(cluster).run_command("account deposit 3 2000000")
+    button.click()
+    console.wait_for_text("#action-result", "confirmed at")
+
+
+def test_sign_out_stops_the_retries_and_keeps_their_status(cluster, console):
+    console.open_account(3)
+    console.wait_for_text("#account-totals", "Balance")
+    kill_nodes(cluster.get_nodes("admin"))
+    console.browser.execute_script("""
+        const sendRetries = sendAction;
+        sendAction = (...values) => sendRetries(...values).finally(() => window.hasEnded = true);""")
+    console.send_action("#withdraw", amount="5")
+    console.wait_for_text("#action-result", "retry 1")
+    console.find_element("#sign-out").click()
+    console.browser.switch_to.alert.accept()
+    assert not console.read_text("#action-result")
+    console.find_element("#login input").send_keys(f"{cluster.admin_token}\n")
+    cluster.start_nodes()
+    wait_until(lambda: console.browser.execute_script("return window.hasEnded"), "the last retry")
+    assert RiskDesk(cluster).fetch_audit_records() == []
+    assert "Withdraw from account 3: outcome unknown" in console.read_text("#action-result")
+
+
+def test_late_repeat_does_not_move_an_action_above_a_later_one(cluster, console):
+    desk = RiskDesk(cluster)
+    deposit = "account deposit 3 5 --request-id wire"
+    for command in [deposit, "account kill 3", deposit]:
+        desk.run_command(command)
+    console.wait_for_text("#actions", "2 attempts")
+    assert re.findall(r"account \w+", console.read_text("#actions")) == [
+        "account kill", "account deposit"]
+
+
+def test_page_of_a_proxy_is_no_confirmation(console):
+    console.open_account(3)
+    console.browser.execute_script("""
+        const fetchResponse = fetch;
+        window.fetch = (url, options) => options.method === "POST" ?
+          Promise.resolve(new Response("{}")) : fetchResponse(url, options);""")
+    console.send_action("#kill")
+    console.wait_for_text("#action-result", "not yet confirmed; retry 1 .*is no admin node")

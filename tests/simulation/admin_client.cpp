@@ -25,6 +25,14 @@ bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) 
          event->body == expected.body;
 }
 
+/// Ignores the instrument and the login, so it is exact only for kill switches and limits.
+bool may_share_setting(const StreamEvent& first, const StreamEvent& second) {
+  const auto get_type = [](const StreamEvent& event) {
+    return event.type == EventType::kAccountReinstated ? EventType::kAccountKilled : event.type;
+  };
+  return first.account_id == second.account_id && get_type(first) == get_type(second);
+}
+
 }  // namespace
 
 class AdminClient::AdminNode final : public Node {
@@ -39,15 +47,19 @@ class AdminClient::AdminNode final : public Node {
     if (delivery.is_reset) {
       client_.resend_unanswered_requests();
     }
-    while (const auto reply = consume_value<AdminReply>(delivery.messages)) {
-      client_.on_reply(*reply);
+    for (Bytes message; !(message = consume_message(delivery.messages)).empty();) {
+      if (get_message_type(message) == MessageType::kActionTimeReply) {
+        client_.on_time_reply(load_value<ActionTimeReply>(message));
+      } else {
+        client_.on_reply(load_value<AdminReply>(message));
+      }
     }
   }
 
   void on_poll(ClockReading now) override {
     auto& requests = client_.unsent_requests_;
     for (int count = 0; count < kMaxRequestsPerPoll && !requests.empty(); ++count) {
-      channel_.send_message(requests.front());
+      std::visit([&](const auto& message) { channel_.send_message(message); }, requests.front());
       requests.pop_front();
     }
     channel_.on_poll(now);
@@ -65,6 +77,16 @@ std::unique_ptr<Node> AdminClient::create_node(const NodeContext& context) {
 
 void AdminClient::submit_request(AdminRequest request, SuccessHandler on_success) {
   add_request({{request}, std::move(on_success)});
+}
+
+void AdminClient::submit_delayed_request(const AdminRequest& request, Duration delay) {
+  Request delayed{.batch = {request}, .delay = delay};
+  for (const auto& [request_id, other] : requests_) {
+    if (!other.is_answered) {
+      delayed.concurrent_ids.push_back(request_id);
+    }
+  }
+  add_request(std::move(delayed));
 }
 
 void AdminClient::submit_import(const std::vector<StreamEvent>& events,
@@ -124,11 +146,23 @@ void AdminClient::add_request(Request request) {
 }
 
 void AdminClient::queue_request(const Request& request) {
+  if (request.delay) {
+    if (!request.first_later_id) {
+      unsent_requests_.emplace_back(
+          ActionTimeRequest{.tag = to_underlying(request.batch.front().request_id)});
+    }
+    return;
+  }
   if (const StreamEvent& event = request.batch.front().event;
       event.type == EventType::kWithdrawal) {
     history_.on_withdrawal_request(event.account_id, event.get_body<Transfer>().amount);
   }
-  unsent_requests_.insert(unsent_requests_.end(), request.batch.begin(), request.batch.end());
+  if (request.batch.size() == 1) {
+    unsent_requests_.emplace_back(
+        OrderedAdminRequest{.issue_time = request.issue_time, .request = request.batch.front()});
+  } else {
+    unsent_requests_.insert(unsent_requests_.end(), request.batch.begin(), request.batch.end());
+  }
 }
 
 void AdminClient::resend_unanswered_requests() {
@@ -138,6 +172,18 @@ void AdminClient::resend_unanswered_requests() {
       truth_.environment.coverage["sim_imports_resent"] += request.batch.size() > 1 ? 1 : 0;
       queue_request(request);
     }
+  }
+}
+
+void AdminClient::on_time_reply(const ActionTimeReply& reply) {
+  Request& request = requests_.at(RequestId{reply.tag});
+  if (!request.first_later_id) {
+    request.issue_time = reply.time;
+    request.first_later_id = RequestId{requests_.size() + 1};
+    truth_.environment.scheduler.schedule_task(*request.delay, [this, &request] {
+      request.delay.reset();
+      queue_request(request);
+    });
   }
 }
 
@@ -162,9 +208,13 @@ void AdminClient::on_reply(const AdminReply& reply) {
   }
   request.is_answered = true;
   request.sequence = sequence;
+  if (reply.status == RequestStatus::kSuperseded) {
+    check_supersession(request);
+  }
   if (!sequence) {
     return;
   }
+  check_issue_order(request);
   check_success(request, *sequence);
   if (const SuccessHandler on_success = std::exchange(request.on_success, {})) {
     on_success();
@@ -186,12 +236,71 @@ void AdminClient::check_import_reply(const Request& request, const AdminReply& r
                              account_id);
 }
 
-void AdminClient::check_success(const Request& request, Sequence sequence) const {
-  if (truth_.get_last_sequence() < sequence && sequence <= truth_.committed_sequence) {
-    truth_.environment.scheduler.schedule_task(
-        1ms, [this, &request, sequence] { check_success(request, sequence); });
+void AdminClient::check_issue_order(const Request& request) const {
+  const AdminRequest& action = request.batch.front();
+  if (!request.first_later_id || (action.event.type != EventType::kAccountReinstated &&
+                                  action.event.type != EventType::kLimitsChanged)) {
     return;
   }
+  for (const auto& [later_id, later] : requests_) {
+    const bool is_later = later_id >= *request.first_later_id ||
+                          (later.first_later_id && later.issue_time > request.issue_time);
+    truth_.environment.checks.require(
+        !is_later || !later.sequence || *later.sequence > *request.sequence ||
+            later.batch.size() > 1 || !may_share_setting(action.event, later.batch.front().event),
+        Check::kProtocol, "admin request {} applied after request {}, which was issued later",
+        action.request_id, later_id);
+  }
+}
+
+void AdminClient::check_supersession(const Request& request) const {
+  const AdminRequest& action = request.batch.front();
+  ++truth_.environment.coverage["sim_admin_superseded"];
+  const bool has_cause = std::ranges::any_of(requests_, [&](const auto& entry) {
+    return (entry.first > action.request_id ||
+            std::ranges::count(request.concurrent_ids, entry.first) != 0) &&
+           may_share_setting(action.event, entry.second.batch.front().event);
+  });
+  truth_.environment.checks.require(request.first_later_id && has_cause, Check::kProtocol,
+                                    "admin request {} was superseded by no later request",
+                                    action.request_id);
+}
+
+Sequence AdminClient::check_bound(const Request& request, Sequence reply_sequence) const {
+  using enum EventType;
+  const AdminRequest& action = request.batch.front();
+  const auto has_phase = [](const StreamEvent& event, MarketPhase phase) {
+    return event.type == kMarketChanged && event.get_body<MarketState>().phase == phase;
+  };
+  // The engines may still trade for the account or the day after such an event.
+  const auto awaits_engines = [&](const StreamEvent& event) {
+    return event.account_id == action.event.account_id &&
+           (has_phase(event, MarketPhase::kClosing) ||
+            (event.type == kAccountKilled && event.get_body<EpochChange>().is_confirmation_due));
+  };
+  const StreamEvent* event = truth_.find_event(reply_sequence);
+  if (event == nullptr) {
+    return reply_sequence;
+  }
+  truth_.environment.checks.require(!awaits_engines(*event), Check::kProtocol,
+                                    "trades can follow the sequence {} of admin request {}",
+                                    reply_sequence, action.request_id);
+  if (event->account_id == action.event.account_id &&
+      (event->type == kKillConfirmed || has_phase(*event, MarketPhase::kClosed))) {
+    while (event != nullptr && !awaits_engines(*event)) {
+      event = truth_.find_event(event->sequence - 1);
+    }
+  }
+  return event != nullptr ? event->sequence : reply_sequence;
+}
+
+void AdminClient::check_success(const Request& request, Sequence reply_sequence) const {
+  if (truth_.get_last_sequence() < reply_sequence && reply_sequence <= truth_.committed_sequence) {
+    truth_.environment.scheduler.schedule_task(
+        1ms, [this, &request, reply_sequence] { check_success(request, reply_sequence); });
+    return;
+  }
+  const Sequence sequence = check_bound(request, reply_sequence);
   using enum EventType;
   const Checks& checks = truth_.environment.checks;
   const RequestId request_id = request.batch.front().request_id;

@@ -4,13 +4,14 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include "channel/channel_client.h"
 #include "checker/checker_shard.h"
 #include "core/result.h"
 #include "simulation/ground_truth.h"
-#include "wire/sequencer_messages.h"
+#include "wire/admin_messages.h"
 
 namespace kestrel::simulation {
 
@@ -28,6 +29,9 @@ class AdminClient {
 
   /// Assigns `request.request_id`. `on_success` runs at most once.
   void submit_request(AdminRequest request, SuccessHandler on_success = {});
+  /// Reads the issue time now, and sends `request` `delay` after the answer, as if the network had
+  /// held it.
+  void submit_delayed_request(const AdminRequest& request, Duration delay);
   template <WireValue Body>
   void submit_event(EventType type, AccountId account_id, const Body& body,
                     SuccessHandler on_success = {}) {
@@ -55,19 +59,30 @@ class AdminClient {
     bool is_answered = false;
     bool is_duplicated = false;
     std::optional<Sequence> sequence;  // Set once it has succeeded.
+    std::optional<Duration> delay;     // Of a delayed request, until that has passed.
+    WallTime issue_time = WallTime::max();
+    /// Requests from this id on were submitted after `issue_time` was read.
+    std::optional<RequestId> first_later_id;
+    /// Requests that were unanswered at its submission.
+    std::vector<RequestId> concurrent_ids;
   };
 
   void add_request(Request request);
   void queue_request(const Request& request);
   void resend_unanswered_requests();
+  void on_time_reply(const ActionTimeReply& reply);
   void on_reply(const AdminReply& reply);
   void check_import_reply(const Request& request, const AdminReply& reply) const;
-  void check_success(const Request& request, Sequence sequence) const;
+  void check_success(const Request& request, Sequence reply_sequence) const;
+  /// Returns the sequence of the event of `request`, which a kill's or a close's reply follows.
+  [[nodiscard]] Sequence check_bound(const Request& request, Sequence reply_sequence) const;
+  void check_issue_order(const Request& request) const;
+  void check_supersession(const Request& request) const;
 
   GroundTruth& truth_;
   history::CheckerShard& history_;
   std::map<RequestId, Request> requests_;
-  std::deque<AdminRequest> unsent_requests_;
+  std::deque<std::variant<AdminRequest, OrderedAdminRequest, ActionTimeRequest>> unsent_requests_;
 };
 
 }  // namespace kestrel::simulation

@@ -47,7 +47,7 @@ void Administrator::schedule_actions(Duration end_time) {
 bool Administrator::remove_restrictions() {
   const std::vector<AdminRequest> requests = list_lifting_requests();
   for (const AdminRequest& request : requests) {
-    client_.submit_request(request);
+    client_.submit_delayed_request(request, random_.draw_value<Duration>({0ms, 0ms, 20ms}));
   }
   return !requests.empty();
 }
@@ -80,9 +80,21 @@ AccountLimits Administrator::draw_limits() {
           .self_trade_prevention = static_cast<SelfTradePrevention>(random_.draw_below(3))};
 }
 
+void Administrator::submit_overtaken_request(const AdminRequest& earlier,
+                                             const AdminRequest& later) {
+  client_.submit_delayed_request(earlier, random_.draw_duration(50ms));
+  client_.submit_delayed_request(later, random_.draw_duration(10ms));
+}
+
 void Administrator::change_limits() {
   const AccountLimits limits = draw_limits();
-  client_.submit_event(kLimitsChanged, draw_account_id(), limits);
+  const AccountId account_id = draw_account_id();
+  if (random_.draw_chance(0.3)) {
+    submit_overtaken_request({.event = make_event(kLimitsChanged, account_id, draw_limits())},
+                             {.event = make_event(kLimitsChanged, account_id, limits)});
+  } else {
+    client_.submit_event(kLimitsChanged, account_id, limits);
+  }
 }
 
 void Administrator::restrict_symbol() {
@@ -93,7 +105,12 @@ void Administrator::restrict_symbol() {
 /// A withdrawal that follows at once meets a kill that not every engine has applied.
 void Administrator::kill_account() {
   const AccountId account_id = draw_account_id();
-  client_.submit_request({.event = {.account_id = account_id, .type = kAccountKilled}});
+  const AdminRequest kill{.event = {.account_id = account_id, .type = kAccountKilled}};
+  if (random_.draw_chance(0.3)) {
+    return submit_overtaken_request(
+        {.event = {.account_id = account_id, .type = kAccountReinstated}}, kill);
+  }
+  client_.submit_request(kill);
   if (random_.draw_chance(0.3)) {
     const TrueAccount& account = truth_.accounts[account_id];
     const std::int64_t amount = account.get_available() + account.open_value;

@@ -26,6 +26,8 @@ class Administrator {
   void deposit_money();
   void withdraw_money();
   void resend_request() { client_.submit_duplicate(); }
+  /// `later` will often reach the sequencer first.
+  void submit_overtaken_request(const AdminRequest& earlier, const AdminRequest& later);
   void change_limits();
   void restrict_symbol();
   void kill_account();

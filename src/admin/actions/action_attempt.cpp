@@ -26,6 +26,26 @@ ApiResult<Json> ActionAttempt::poll_result() {
   return result_;
 }
 
+// Without the parameter, the action counts as issued when this node received it.
+bool ActionAttempt::resolve_issue_time() {
+  if (call_ && endpoint_.kind == EndpointKind::kSetting) {
+    ClusterAccess& cluster = call_->get_cluster();
+    const auto text = call_->find_value<std::string>("issue_time");
+    if (!text && !issue_time_query_) {
+      issue_time_query_.emplace(cluster, read_clocks().monotonic - call_->get_age(),
+                                AdminNode::kSubmitTimeout);
+    }
+    const auto time = text ? parse_issue_time(*text, cluster.get_genesis().generation)
+                           : issue_time_query_->poll_result();
+    if (!time) {
+      return false;
+    }
+    issue_time_ = *time;
+  }
+  step_ = &ActionAttempt::record_attempt;
+  return true;
+}
+
 bool ActionAttempt::record_attempt() {
   // While the disk fails, records accumulate in memory.
   if (const auto status = audit_.check_local_disk(); !status && !endpoint_.is_kill_switch()) {
@@ -34,8 +54,12 @@ bool ActionAttempt::record_attempt() {
     return true;
   }
   run_handler();
+  if (result_ && !issue_time_) {
+    result_ = tl::unexpected{issue_time_.error()};
+  }
   if (result_) {
     key_ = make_request_key(call_->get_value<std::string>("request_id"));
+    key_.issue_time = *issue_time_;
     if (endpoint_.is_kill_switch()) {
       key_.date = {};  // A kill is never refused as expired, so its id must never expire.
     }

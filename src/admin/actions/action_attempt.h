@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "admin/actions/issue_time.h"
 #include "admin/api/call.h"
 #include "admin/api/endpoints.h"
 #include "admin/audit/audit_mirror.h"
@@ -34,6 +35,7 @@ class ActionAttempt {
   /// Returns whether it has selected the next step. That is null at the end.
   using Step = bool (ActionAttempt::*)();
 
+  bool resolve_issue_time();
   bool record_attempt();
   bool check_attempt_record();
   bool check_reply();
@@ -51,12 +53,14 @@ class ActionAttempt {
   AuditMirror& audit_;
   Json record_;
   MonotonicTime report_time_;  // When to name unconfirmed engines, before the client times out.
-  Step step_ = &ActionAttempt::record_attempt;
+  Step step_ = &ActionAttempt::resolve_issue_time;
   MonotonicTime deadline_;  // Of `step_`.
   std::uint64_t record_number_ = audit_.get_store().allocate_number();
   std::uint64_t file_size_ = 0;        // After this attempt's newest record.
   std::uint64_t fallback_number_ = 0;  // Of the newest record for the sequencer replicas, or 0.
   ApiResult<Json> result_;
+  std::optional<IssueTimeQuery> issue_time_query_;
+  ApiResult<WallTime> issue_time_ = WallTime::max();
   RequestKey key_;
   Submission submission_;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.

@@ -16,8 +16,9 @@ struct RequestKey {
   std::uint64_t id_high = 0;  // An independent hash of the same text.
   Date date{};                // Only of an id in the form of generate_request_id.
   bool is_date_recent = false;
-  std::uint32_t attempt_id = 0;  // Random and non-zero.
-  CyclicHour hour{};             // Of this attempt.
+  std::uint32_t attempt_id = 0;           // Random and non-zero.
+  CyclicHour hour{};                      // Of this attempt.
+  WallTime issue_time = WallTime::max();  // See OrderedAdminRequest.
 };
 
 /// Returns "auto-YYYYMMDD-" and 32 random hexadecimal digits. The console makes the same form.

@@ -99,7 +99,7 @@ void add_arguments(Json& record, const Json& values) {
       record[name] = text;
     } else if (name == "account_id" && parse_unsigned(text)) {
       record[name] = *parse_unsigned(text);
-    } else {
+    } else if (name != "issue_time") {  // A lost action is repeated from its arguments.
       record["arguments"][name] = value;
     }
   }

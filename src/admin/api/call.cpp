@@ -29,6 +29,8 @@ ErrorKind get_error_kind(RequestStatus status) {
     case RequestStatus::kWrongMarketPhase:
     case RequestStatus::kRepeatedDayStart:
       return {kConflict, "wrong_market_phase"};
+    case RequestStatus::kSuperseded:
+      return {kConflict, "superseded"};
     case RequestStatus::kRequestIdConflict:
       return {kConflict, "request_id_conflict"};
     case RequestStatus::kRequestIdExpired:

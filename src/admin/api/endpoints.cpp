@@ -35,7 +35,7 @@ std::vector<Endpoint> make_account_endpoints() {
        {account, amount}},
       {"set-limits",
        "Change the given limits; 0 disables one",
-       kAction,
+       kSetting,
        set_limits,
        {account,
         {"max_order_notional", Money{}, "Largest price times quantity of an order"},
@@ -46,12 +46,12 @@ std::vector<Endpoint> make_account_endpoints() {
          kSelfTradeModes}}},
       {"restrict",
        "Reject the account's new orders in a symbol",
-       kAction,
+       kSetting,
        restrict_symbol,
        {account, symbol}},
-      {"unrestrict", "Remove a restriction", kAction, unrestrict_symbol, {account, symbol}},
+      {"unrestrict", "Remove a restriction", kSetting, unrestrict_symbol, {account, symbol}},
       {"kill", "Cancel all orders and block new ones", kAction, kill_account, {account}},
-      {"reinstate", "Let a killed account trade again", kAction, reinstate_account, {account}},
+      {"reinstate", "Let a killed account trade again", kSetting, reinstate_account, {account}},
       {"cancel-orders",
        "Cancel the account's open orders",
        kAction,
@@ -102,12 +102,12 @@ std::vector<Endpoint> make_login_endpoints() {
        {username, accounts, cancel_on_disconnect}},
       {"update",
        "Change a login's settings",
-       kAction,
+       kSetting,
        update_login,
        {username, {"enabled", false, "false also ends its sessions"}, cancel_on_disconnect}},
       {"reset-password",
        "Replace the password and print the new one",
-       kAction,
+       kSetting,
        reset_password,
        {username}},
       {"bind", "Append accounts to a login", kAction, bind_accounts, {username, accounts}},
@@ -134,11 +134,11 @@ std::vector<Endpoint> make_instrument_endpoints() {
         {"upper_band", Price{}, "Highest price (default: 10% above the reference)"},
         {"engine", std::uint32_t{}, "Engine index (default: by a hash of the symbol)"}}},
       {"import", "Add all instruments of a CSV file, or none", kUpload, import_instruments},
-      {"halt", "Reject new orders in an instrument", kAction, halt_instrument, {symbol}},
-      {"resume", "End a halt", kAction, resume_instrument, {symbol}},
+      {"halt", "Reject new orders in an instrument", kSetting, halt_instrument, {symbol}},
+      {"resume", "End a halt", kSetting, resume_instrument, {symbol}},
       {"set-bands",
        "Change the price band",
-       kAction,
+       kSetting,
        set_bands,
        {symbol,
         {"lower_band", Price{}, "Lowest price", kRequired},
@@ -151,7 +151,7 @@ std::vector<Endpoint> make_day_endpoints() {
   return {
       {"end",
        "Close the market and expire all orders",
-       kAction,
+       kSetting,
        end_day,
        {{"day_number", std::uint32_t{}, "The day to end; required without --current"},
         make_flag("current", "End whichever day is open, in an emergency")}},
@@ -187,6 +187,14 @@ Endpoint make_audit_endpoint() {
            {"request_id", std::string{}, "Only attempts of this request"}}};
 }
 
+Endpoint make_action_time_endpoint() {
+  return {"time",
+          "Show the issue time for an action",
+          kQuery,
+          show_action_time,
+          {{"age_ms", std::uint32_t{}, "Milliseconds since the action was issued (default 0)"}}};
+}
+
 Endpoint make_node_endpoint() {
   return {"list",
           "List each node's state",
@@ -206,6 +214,10 @@ void add_common_parameters(Endpoint& endpoint) {
     parameters.push_back({"operator", std::string{}, "Name for the audit record"});
     parameters.push_back({"reason", std::string{}, "Comment for the audit record"});
   }
+  if (endpoint.kind == kSetting) {
+    parameters.push_back({"issue_time", std::string{},
+                          "From `action time`: refuse if a later action has changed the setting"});
+  }
 }
 
 std::vector<EndpointGroup> make_endpoint_groups() {
@@ -215,6 +227,7 @@ std::vector<EndpointGroup> make_endpoint_groups() {
       {"login", "Manage client credentials", make_login_endpoints()},
       {"instrument", "Manage instruments", make_instrument_endpoints()},
       {"day", "End and start trading days", make_day_endpoints()},
+      {"action", "Order actions that are delayed or retried", {make_action_time_endpoint()}},
       {"trades", "Export the trade journal", {make_export_endpoint()}},
       {"audit", "Read the record of administrative actions", {make_audit_endpoint()}},
       {"node", "Show nodes as an admin node sees them", {make_node_endpoint()}},

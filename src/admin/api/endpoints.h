@@ -24,9 +24,10 @@ inline constexpr const char* kPositionHeader = "Kestrel-Position";
 inline constexpr std::size_t kMaxUploadBytes = 16 << 20;
 
 enum class EndpointKind : std::uint8_t {
-  kQuery,   // GET, with arguments in the query string.
-  kAction,  // POST, with arguments as a JSON object. Audited.
-  kUpload,  // POST, with arguments in the query string and a file as the body. Audited.
+  kQuery,    // GET, with arguments in the query string.
+  kAction,   // POST, with arguments as a JSON object. Audited.
+  kSetting,  // As kAction. It overwrites a setting, so it is ordered by its issue time.
+  kUpload,   // POST, with arguments in the query string and a file as the body. Audited.
 };
 
 /// One operation: both `kestrel <group> <name>` and /api/v1/<group>/<name>.

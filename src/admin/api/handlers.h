@@ -47,6 +47,9 @@ ApiResult<Json> end_day(Call& call);
 ApiResult<Json> start_day(Call& call);
 ApiResult<Json> show_day(Call& call);
 
+// issue_time.cpp
+ApiResult<Json> show_action_time(Call& call);
+
 // trade_export.cpp
 ApiResult<TradePage> export_trades(Call& call);
 

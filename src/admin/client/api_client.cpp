@@ -5,6 +5,7 @@
 #include <atomic>
 #include <regex>
 
+#include "admin/actions/issue_time.h"
 #include "admin/client/progress_reporter.h"
 
 namespace kestrel::admin {
@@ -14,7 +15,7 @@ namespace {
 constexpr Duration kKillSwitchHedgeDelay = 400ms;
 
 HttpRequest make_request(const Endpoint& endpoint, const Json& values, const std::string& upload) {
-  if (endpoint.kind == EndpointKind::kAction) {
+  if (endpoint.kind == EndpointKind::kAction || endpoint.kind == EndpointKind::kSetting) {
     return {"POST", endpoint.get_path(), format_json(values)};
   }
   QueryParameters parameters;
@@ -74,6 +75,29 @@ Result<HttpResponse> ApiClient::call_endpoint(const Endpoint& endpoint, const Js
                                               const std::string& upload) {
   return send_request(make_request(endpoint, values, upload),
                       endpoint.is_kill_switch() ? kKillSwitchHedgeDelay : Duration::max());
+}
+
+Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, Json& values) {
+  constexpr double kMinTimeoutSeconds = 0.1;
+  const MonotonicTime issue_instant = read_clocks().monotonic;
+  ApiClient client = *this;  // All requests share the timeout.
+  MonotonicTime send_instant = issue_instant;
+  for (int query_count = 1; !values.contains("issue_time"); ++query_count) {
+    const std::string age = std::to_string((send_instant - issue_instant) / 1ms);
+    auto response = client.send_request(
+        {"GET", format_target("/api/v1/action/time", {{"age_ms", age}})}, Duration::max());
+    if (!response || response->status != 200) {
+      return response;
+    }
+    const MonotonicTime now = read_clocks().monotonic;
+    if (now - std::exchange(send_instant, now) <= kMaxIssueTimeRoundTrip ||
+        query_count == kMaxIssueTimeQueryCount) {
+      values["issue_time"] = Json::parse(response->body).at("issue_time");
+    }
+    client.options_.timeout_seconds =
+        std::max(kMinTimeoutSeconds, options_.timeout_seconds - to_seconds(now - issue_instant));
+  }
+  return client.call_endpoint(endpoint, values);
 }
 
 Result<std::string> ApiClient::find_console_url() {

@@ -2,53 +2,66 @@
 
 const MAX_REASON_BYTES = 200;
 const SLOW_ACTION_MS = 1000;
+// A refilled form needs no input, so the gesture that opened it must not confirm it.
+const REFILL_CONFIRM_DELAY_MS = 1000;
 
-// Each has the `pageKey` of the page that started it. Only a failure is also shown on other pages.
+// They are shown on every page.
 let actionStatuses = [];
-let currentPageKey = "";
 // The title and values of the last action, if it was refused.
 let refusedAction = null;
+let confirmTimer;
 
-const isStatusShown = ({pageKey, className}) => pageKey === currentPageKey || className === "error";
+const hasPendingAction = () => actionStatuses.some(({isPending}) => isPending);
 
 function renderActionStatuses() {
-  renderInto("action-result", ...actionStatuses.filter(isStatusShown).map(
+  renderInto("action-result", ...(sessionStorage.getItem("token") ? actionStatuses : []).map(
     ({text, className}) => makeElement("p", {class: className}, text)));
 }
 
-// A confirmation that has been shown would contradict a later change on the next visit.
-function selectActionPage(pageKey) {
-  actionStatuses = actionStatuses.filter(
-    (status) => status.className !== "ok" || !isStatusShown(status));
-  currentPageKey = pageKey;
+// A confirmation would contradict a later change on the next visit of its page.
+function clearConfirmations() {
+  actionStatuses = actionStatuses.filter(({className}) => className !== "ok");
   renderActionStatuses();
 }
 
+// A request that has left the page can still apply, so its status stays for the next sign-in.
+function stopActions() {
+  actionStatuses = actionStatuses.filter(({isPending}) => isPending);
+  actionStatuses.forEach(({stopRetries}) => stopRetries());
+  refusedAction = null;
+}
+
 async function runAction({path, title, values}) {
-  const status = {pageKey: currentPageKey, isPending: true};
+  const controller = new AbortController();
+  const status = {};
   const setStatus = (text, className) => {
-    const time = new Date().toISOString().slice(11, 19);
-    Object.assign(status, {text: `${time} UTC ${title}: ${text}`, className});
-    renderActionStatuses();
+    if (!controller.signal.aborted) {
+      const time = new Date().toISOString().slice(11, 19);
+      const isPending = ["muted", "warning"].includes(className);
+      Object.assign(status, {text: `${time} UTC ${title}: ${text}`, className, isPending});
+      renderActionStatuses();
+    }
   };
-  actionStatuses = actionStatuses.filter((other) => other.isPending || !isStatusShown(other));
-  actionStatuses.push(status);
+  status.stopRetries = () => {
+    setStatus("outcome unknown: its retries were stopped; see the audit record", "error");
+    controller.abort();
+  };
+  actionStatuses = [...actionStatuses.filter(({isPending}) => isPending), status];
   refusedAction = null;
   setStatus("sent…", "muted");
   const slowTimer = setTimeout(() => setStatus("not yet confirmed…", "warning"), SLOW_ACTION_MS);
   let retryCount = 0;
   try {
-    const {sequence} = await sendAction(path, values, (error) => {
+    const {sequence} = await sendAction(path, values, controller.signal, (error) => {
       clearTimeout(slowTimer);
       setStatus(`not yet confirmed; retry ${++retryCount} (${error.message})`, "warning");
     });
     setStatus(`confirmed at sequence ${sequence}`, "ok");
   } catch (error) {
     setStatus(`${error.isOutcomeUnknown ? "outcome unknown" : "refused"}: ${error.message}`, "error");
-    refusedAction = error.isOutcomeUnknown ? null : {title, values};
+    refusedAction = error instanceof RefusalError && !error.isOutcomeUnknown ? {title, values} : null;
   }
   clearTimeout(slowTimer);
-  status.isPending = false;
 }
 
 function makeField({name, label, choices, placeholder = "", isOptional = false}) {
@@ -79,17 +92,18 @@ function confirmAction({fields = [], ...action}) {
   getElement("confirmation-text").textContent = action.description;
   getElement("confirmation-fields").replaceChildren(...fields.map(makeField));
   getElement("confirm").textContent = action.title;
-  getElement("dismiss").onclick = ({detail: clickCount}) => {
-    // The second click of a double click on the opening button can land here.
-    if (clickCount < 2) {
-      dialog.close();
-    }
-  };
+  // The second click of a double click on the opening button can land on either button.
+  const isSingleClick = ({detail: clickCount}) => clickCount < 2;
+  getElement("confirm").onclick = isSingleClick;
+  getElement("dismiss").onclick = (event) => isSingleClick(event) && dialog.close();
   form.reset();
-  if (refusedAction?.title === action.title) {
+  clearTimeout(confirmTimer);
+  getElement("confirm").disabled = refusedAction?.title === action.title;
+  if (getElement("confirm").disabled) {
     for (const {name} of [...fields, {name: "reason"}]) {
       form.elements[name].value = refusedAction.values[name] ?? "";
     }
+    confirmTimer = setTimeout(() => getElement("confirm").disabled = false, REFILL_CONFIRM_DELAY_MS);
   }
   validateReason(form.reason);
   form.reason.oninput = () => validateReason(form.reason);
@@ -117,7 +131,7 @@ addEventListener("click", ({target}) => {
 
 // Retries end with the page.
 addEventListener("beforeunload", (event) => {
-  if (actionStatuses.some(({isPending}) => isPending)) {
+  if (hasPendingAction()) {
     event.preventDefault();
   }
 });

@@ -10,6 +10,15 @@ const KILL_SWITCH_HEDGE_DELAY_MS = 400;
 const MAX_OPEN_ACTION_COUNT = 2;
 const MIN_OPEN_ACTION_MS = 2500;
 
+// As in issue_time.h.
+const MAX_ISSUE_TIME_ROUND_TRIP_MS = 250;
+const MAX_ISSUE_TIME_QUERY_COUNT = 3;
+// The endpoints of EndpointKind::kSetting that the console uses.
+const SETTING_PATHS = new Set([
+  "account/reinstate", "account/set-limits", "account/restrict", "account/unrestrict", "login/update",
+  "instrument/halt", "instrument/resume", "instrument/set-bands", "day/end",
+]);
+
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
 // The first is the node that answered last.
@@ -23,6 +32,7 @@ class RefusalError extends Error {
   constructor(status, body) {
     super(body.error);
     this.status = status;
+    this.code = body.code;
     // A refusal without a code, such as that of the token, holds for one attempt only.
     this.isLocal = !body.code;
   }
@@ -41,6 +51,9 @@ const parseExactJson = (text) => JSON.parse(text.replace(/"(?:[^"\\]|\\.)*"|-?\d
 async function callNode(url, target, options) {
   const response = await fetch(`${url}/api/v1/${target}`,
     {...options, headers: {Authorization: `Bearer ${sessionStorage.getItem("token")}`}});
+  if (!response.headers.has("Kestrel-Admin-Node")) {
+    throw new ServerError(`${url} answered with status ${response.status}, but is no admin node`);
+  }
   const body = parseExactJson(await response.text());
   if (response.status >= 500) {
     throw new ServerError(body.error);
@@ -95,31 +108,55 @@ let openActions = [];
 
 // Makes room by aborting the oldest attempt, which its node completes nevertheless. A first attempt
 // never waits for that.
-async function callAction(path, body, isRetry) {
+async function callAction(path, body, isRetry, signal) {
   const isFull = () => openActions.length >= MAX_OPEN_ACTION_COUNT;
   while (isRetry && isFull() && performance.now() - openActions[0].startTime < MIN_OPEN_ACTION_MS) {
     await sleep(100 * Math.random());
   }
+  signal.throwIfAborted();
   if (isFull()) {
     openActions.shift().controller.abort();
   }
   const action = {controller: new AbortController(), startTime: performance.now()};
+  signal.addEventListener("abort", () => action.controller.abort(), {signal: action.controller.signal});
   openActions.push(action);
   const hedgeDelayMs = path.endsWith("/kill") ? KILL_SWITCH_HEDGE_DELAY_MS : HEDGE_DELAY_MS;
   return callApi(path, {method: "POST", body}, ACTION_TIMEOUT_MS, hedgeDelayMs, action.controller)
-    .finally(() => openActions = openActions.filter((other) => other !== action));
+    .finally(() => {
+      action.controller.abort();
+      openActions = openActions.filter((other) => other !== action);
+    });
 }
 
-// Repeats the action until it is applied or refused, and calls `onRetry` with each failure. Every
-// attempt has the same request id, so the action applies once.
-async function sendAction(path, values, onRetry) {
-  const body = JSON.stringify({...values, request_id: generateRequestId(), operator: "console"});
-  for (let isRetry = false; ; isRetry = true) {
+// Returns the sequencer's time of `issueInstant`, which is a result of performance.now().
+async function fetchIssueTime(issueInstant) {
+  for (let queryCount = 1; ; ++queryCount) {
+    const sendInstant = performance.now();
+    const reply = await fetchQuery("action/time", {age_ms: Math.floor(sendInstant - issueInstant)});
+    if (performance.now() - sendInstant <= MAX_ISSUE_TIME_ROUND_TRIP_MS ||
+        queryCount === MAX_ISSUE_TIME_QUERY_COUNT) {
+      return reply.issue_time;
+    }
+  }
+}
+
+// Repeats the action until it is applied or refused, or `signal` aborts, and calls `onRetry` with
+// each failure. Every attempt has the same request id, so the action applies once, and the same
+// issue time, so it undoes no later action.
+async function sendAction(path, values, signal, onRetry) {
+  const issueInstant = performance.now();
+  const request = {...values, request_id: generateRequestId(), operator: "console"};
+  let attemptCount = 0;
+  while (true) {
     try {
-      return await callAction(path, body, isRetry);
+      if (SETTING_PATHS.has(path)) {
+        request.issue_time ??= await fetchIssueTime(issueInstant);
+      }
+      return await callAction(path, JSON.stringify(request), attemptCount++ > 0, signal);
     } catch (error) {
+      signal.throwIfAborted();
       if (error instanceof RefusalError) {
-        error.isOutcomeUnknown ||= isRetry && error.isLocal;
+        error.isOutcomeUnknown ||= attemptCount > 1 && error.isLocal;
         throw error;
       }
       onRetry(error);

@@ -106,15 +106,23 @@ const AUDIT_ROW_COUNT = 12;
 const OUTCOME_RANKS = {applied: 3, duplicate: 2, refused: 1};
 
 // Retries of one request become one row, which has its most conclusive outcome and its first time.
+// It takes the position of the first attempt with that outcome, since a late repeat changes nothing.
+// `records` are oldest first, and the result newest first.
 function mergeAttempts(records) {
   const getKey = (record) => record.request_key === null ? record :
     JSON.stringify([record.request_key, record.action, record.account_id, record.arguments]);
   const getRank = ({outcome}) => OUTCOME_RANKS[outcome] ?? 0;
-  return [...Map.groupBy(records.toReversed(), getKey).values()].map((attempts) => ({
-    ...attempts.toSorted((left, right) => getRank(right) - getRank(left))[0],
-    time: attempts.map(({time}) => time).sort()[0],
-    attemptCount: attempts.length,
-  }));
+  const indexedRecords = records.map((record, index) => ({...record, index}));
+  return [...Map.groupBy(indexedRecords, getKey).values()].map((attempts) => {
+    const maxRank = Math.max(...attempts.map(getRank));
+    const conclusiveAttempts = attempts.filter((attempt) => getRank(attempt) === maxRank);
+    return {
+      ...conclusiveAttempts.at(-1),
+      index: conclusiveAttempts[0].index,
+      time: attempts.map(({time}) => time).sort()[0],
+      attemptCount: attempts.length,
+    };
+  }).sort((left, right) => right.index - left.index);
 }
 
 // Fetches more records if retries fill the first ones, or a repeat's original is not among them.

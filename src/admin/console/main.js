@@ -71,8 +71,8 @@ async function runPoll(poll, signal) {
   }
 }
 
-function selectPage(pageId, polls, pageKey = pageId) {
-  selectActionPage(pageKey);
+function selectPage(pageId, polls) {
+  clearConfirmations();
   pageController.abort();
   pageController = new AbortController();
   pollErrors.clear();
@@ -95,7 +95,7 @@ function showPage() {
   } else if (fragment.has("account")) {
     const accountId = fragment.get("account");
     resetAccountPage(accountId);
-    selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)], `account ${accountId}`);
+    selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)]);
   } else if (fragment.has("market")) {
     selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS]);
   } else {
@@ -116,14 +116,13 @@ getElement("search").onsubmit = (event) => {
 };
 // A reload would fail if the node that served the page is down.
 getElement("sign-out").onclick = () => {
-  const hasPendingAction = actionStatuses.some(({isPending}) => isPending);
-  if (hasPendingAction && !confirm("An action is not yet confirmed. Sign out and stop its retries?")) {
+  if (hasPendingAction() && !confirm("An action is not yet confirmed. Sign out and stop its retries? " +
+      "An attempt that has reached the cluster can still apply.")) {
     return;
   }
+  stopActions();
   sessionStorage.removeItem("token");
   getElement("login-error").textContent = "";
-  actionStatuses = [];
-  refusedAction = null;
   instruments = [];
   renderedIds.forEach((id) => renderInto(id));
   showPage();

@@ -609,6 +609,54 @@ TEST_F(SequencerTest, DayRollResetsFilledOnlyAfterEveryEnginesLastTrade) {
   EXPECT_EQ(events_.back().get_body<MarketState>().day_number, 2U);
 }
 
+TEST_F(SequencerTest, SupersededReinstatementStaysRefused) {
+  send_message(kAdmin, ActionTimeRequest{});
+  OrderedAdminRequest reinstatement{
+      .issue_time = harness_.take_messages<ActionTimeReply>(kAdmin).at(0).time,
+      .request = {.request_id = RequestId{1},
+                  .event = {.account_id = kAccount, .type = EventType::kAccountReinstated}}};
+  send_message(kAdmin,
+               OrderedAdminRequest{.request = {.request_id = RequestId{2},
+                                               .event = {.account_id = kAccount,
+                                                         .type = EventType::kAccountKilled}}});
+  confirm_all_commands();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    send_message(kAdmin, reinstatement);
+    EXPECT_EQ(take_reply().status, RequestStatus::kSuperseded);
+    reinstatement.issue_time = WallTime::max();
+  }
+  EXPECT_TRUE(get_ledger().is_killed);
+}
+
+TEST_F(SequencerTest, SequenceOfAKillOrACloseFollowsItsLastTrade) {
+  const StreamEvent kill{.account_id = kAccount, .type = EventType::kAccountKilled};
+  RequestId request_id{};
+  for (const auto& events :
+       {std::vector{kill, kill}, {make_market_change(MarketPhase::kClosing)}}) {
+    std::vector<OrderedAdminRequest> requests;
+    for (const StreamEvent& event : events) {
+      request_id = RequestId{to_underlying(request_id) + 1};
+      requests.push_back({.request = {.request_id = request_id, .event = event}});
+      send_message(kAdmin, requests.back());
+    }
+    send_message(
+        kEngine,
+        Trade{.quantity = 1, .price = Price{1}, .maker = {kAccount}, .taker = {kOtherAccount}});
+    confirm_all_commands();
+    auto replies = harness_.take_messages<AdminReply>(kAdmin);
+    std::erase_if(replies,
+                  [](const AdminReply& reply) { return reply.status != RequestStatus::kOk; });
+    EXPECT_EQ(replies.size(), requests.size());
+    for (const OrderedAdminRequest& request : requests) {
+      send_message(kAdmin, request);
+      replies.push_back(take_reply());
+    }
+    EXPECT_NE(events_.back().type, EventType::kTradeReport);
+    EXPECT_THAT(replies,
+                testing::Each(testing::Field(&AdminReply::sequence, events_.back().sequence)));
+  }
+}
+
 TEST_F(SequencerTest, UnnamedDayStartIsRefusedOnlyNearTheLastUnnamedOne) {
   const auto roll_day = [&](std::uint64_t id, std::uint16_t hour, Date date = Date{1}) {
     const auto take_final_status = [&] {

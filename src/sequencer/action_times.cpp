@@ -1,0 +1,98 @@
+#include "sequencer/action_times.h"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+using enum EventType;
+
+template <typename Name>
+std::uint64_t pack_name(const Name& name) {
+  static_assert(sizeof(Name) <= sizeof(std::uint64_t));
+  std::uint64_t value = 0;
+  std::memcpy(&value, name.data(), sizeof(Name));
+  return value;
+}
+
+}  // namespace
+
+WallTime ActionTimes::read_clock(WallTime entry_time) {
+  clock_ = std::max(clock_ + Duration{1}, entry_time);
+  return clock_;
+}
+
+bool ActionTimes::is_superseded(const AdminRequest& request, WallTime issue_time) const {
+  return request.event.type != kAccountKilled &&
+         std::ranges::any_of(list_settings(request), [&](const Setting& setting) {
+           const auto entry = times_.find(setting);
+           return issue_time <= (entry == times_.end() ? dropped_time_ : entry->second);
+         });
+}
+
+void ActionTimes::record_action(const AdminRequest& request, WallTime issue_time,
+                                WallTime entry_time) {
+  const WallTime now = read_clock(entry_time);
+  const WallTime time = request.event.type == kAccountKilled ? now : std::min(issue_time, now);
+  for (const Setting& setting : list_settings(request)) {
+    settings_by_time_.erase({std::exchange(times_[setting], time), setting});
+    settings_by_time_.emplace(time, setting);
+  }
+  while (times_.size() > kCapacity) {
+    const auto [oldest_time, setting] =
+        settings_by_time_.extract(settings_by_time_.begin()).value();
+    times_.erase(setting);
+    dropped_time_ = std::max(dropped_time_, oldest_time);
+  }
+}
+
+void ActionTimes::save_state(CheckpointWriter& checkpoint) const {
+  save_fields(checkpoint, clock_, dropped_time_, times_);
+}
+
+void ActionTimes::load_state(Bytes& checkpoint) {
+  load_fields(checkpoint, clock_, dropped_time_, times_);
+  settings_by_time_.clear();
+  for (const auto& [setting, time] : times_) {
+    settings_by_time_.emplace(time, setting);
+  }
+}
+
+std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest& request) {
+  const StreamEvent& event = request.event;
+  std::vector<Setting> settings;
+  const auto add_setting = [&](std::uint64_t subject, std::uint16_t field) {
+    const EventType type = event.type == kAccountReinstated ? kAccountKilled : event.type;
+    settings.push_back({.subject = subject, .type = type, .field = field});
+  };
+  const auto add_changed_fields = [&](std::uint64_t subject,
+                                      std::initializer_list<std::uint8_t> fields) {
+    for (const std::uint8_t field : fields) {
+      if ((request.kept_fields.mask & field) == 0) {
+        add_setting(subject, field);
+      }
+    }
+  };
+  const std::uint64_t account_id = to_underlying(event.account_id);
+  if (event.type == kAccountKilled || event.type == kAccountReinstated) {
+    add_setting(account_id, 0);
+  } else if (event.type == kLimitsChanged) {
+    add_changed_fields(account_id, {KeptFields::kMaxOrderNotional, KeptFields::kMaxOrderQuantity,
+                                    KeptFields::kMaxOpenOrders, KeptFields::kMaxMessagesPerSecond,
+                                    KeptFields::kSelfTradePrevention});
+  } else if (event.type == kSymbolRestricted) {
+    add_setting(account_id, to_underlying(event.get_body<SymbolRestriction>().instrument_id));
+  } else if (event.type == kCredentialChanged) {
+    add_changed_fields(
+        pack_name(event.get_body<Credential>().username),
+        {KeptFields::kIsEnabled, KeptFields::kCancelOnDisconnect, KeptFields::kPasswordHash});
+  } else if (event.type == kInstrumentChanged) {
+    add_setting(pack_name(event.get_body<Instrument>().symbol),
+                to_underlying(request.instrument_change));
+  } else if (event.type == kMarketChanged) {
+    add_setting(0, 0);
+  }
+  return settings;
+}
+
+}  // namespace kestrel
