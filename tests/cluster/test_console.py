@@ -131,11 +131,11 @@ def test_account_nearest_its_limit_can_be_killed_and_reinstated(cluster, console
     session.expect_report(Canceled, order_id=order_id, reason="S")
 
 
-def test_unknown_account_is_reported(console):
-    console.open_account(4242)
-    console.wait_for_text("#connection-error", "account 4242 does not exist")
+@pytest.mark.parametrize("account_id", [4242, 9999999999])
+def test_unknown_account_is_reported_and_is_no_outage(console, account_id):
+    console.open_account(account_id)
     console.wait_for_text("#account-state", "unknown account")
-    assert not console.read_text("#kill")
+    assert not console.read_text("#kill") and not console.read_text("#connection-error")
 
 
 def test_unconfirmed_kill_is_retried_until_its_outcome(cluster, console):
@@ -447,3 +447,32 @@ def test_page_of_a_proxy_is_no_confirmation(console):
           Promise.resolve(new Response("{}")) : fetchResponse(url, options);""")
     console.send_action("#kill")
     console.wait_for_text("#action-result", "not yet confirmed; retry 1 .*is no admin node")
+
+
+def test_every_killed_account_can_be_listed(cluster, console):
+    for account_id in range(1, 26):
+        assert cluster.nodes["admin-0"].send_request("POST", "/api/v1/account/kill",
+                                                     f'{{"account_id": {account_id}}}')[0] == 200
+    console.wait_for_text("#killed-count", "20 of 25")
+    console.find_element("#more-killed").click()
+    console.wait_for_text("#killed-accounts", r"25\s+killed")
+    wait_until(lambda: not console.read_text("#more-killed"))
+
+
+def test_forms_accept_values_as_the_page_prints_them(console):
+    console.find_element("#search input").send_keys(" 3 \n")
+    console.wait_for_text("#account-title", "^Account 3$")
+    console.confirm_action("#set-limits", max_order_quantity="5,000", max_order_notional="7,000.00")
+    console.wait_for_text("#account-limits", r"notional\s+7,000.00\s+Order quantity\s+5,000")
+
+
+def test_focus_stays_at_the_button_that_an_action_replaces(console):
+    def read_focused_text():
+        return console.browser.switch_to.active_element.text
+
+    console.open_account(3)
+    console.wait_for_text("#account-totals", "Balance")
+    console.confirm_action("#kill")
+    wait_for_value(read_focused_text, "Reinstate")
+    console.confirm_action("#account-logins button")
+    wait_for_value(read_focused_text, "Enable")

@@ -5,9 +5,9 @@ const AMOUNT_FIELD = {name: "amount", label: "Amount", placeholder: "Such as 250
 const SYMBOL_FIELD = {name: "symbol", label: "Symbol"};
 const LIMIT_FIELDS = [
   {name: "max_order_notional", label: "Order notional"},
-  {name: "max_order_quantity", label: "Order quantity"},
-  {name: "max_open_orders", label: "Open orders"},
-  {name: "max_messages_per_second", label: "Messages per second"},
+  {name: "max_order_quantity", label: "Order quantity", isInteger: true},
+  {name: "max_open_orders", label: "Open orders", isInteger: true},
+  {name: "max_messages_per_second", label: "Messages per second", isInteger: true},
   {
     name: "self_trade_prevention",
     label: "Self-trade prevention",
@@ -73,7 +73,13 @@ let killSwitchTimer;
 
 function showAccountActions(names) {
   clearTimeout(killSwitchTimer);
+  const focusedId = document.activeElement.id;
   Object.keys(ACCOUNT_ACTIONS).forEach((name) => getElement(name).hidden = !names.includes(name));
+  // Each of the two buttons takes the other's position, and its focus.
+  const otherId = {kill: "reinstate", reinstate: "kill"}[focusedId];
+  if (names.includes(otherId) && !names.includes(focusedId)) {
+    getElement(otherId).focus();
+  }
 }
 
 function renderAccount(account) {
@@ -127,12 +133,10 @@ function renderLogins({logins}) {
   renderInto("account-logins", makeTable(["Login", "State", ">Accounts", ">"], rows, "No logins"));
 }
 
-function renderAccountError(error) {
-  if (error instanceof RefusalError) {
-    showAccountActions([]);
-    renderInto("account-state", makeBadge("unknown account", "error"));
-    getElement("account").classList.add("unknown");
-  }
+function renderUnknownAccount() {
+  showAccountActions([]);
+  renderInto("account-state", makeBadge("unknown account", "error"));
+  getElement("account").classList.add("unknown");
 }
 
 function resetAccountPage(accountId) {
@@ -158,7 +162,7 @@ const makeAccountPolls = (accountId) => [
     elementIds: ["account-state", "account-totals", "account-exposure", "account-limits"],
     fetchData: () => fetchQuery("account/show", {account_id: accountId}),
     renderData: renderAccount,
-    renderError: renderAccountError,
+    renderUnknownId: renderUnknownAccount,
   },
   {
     intervalMs: 2000,

@@ -80,9 +80,12 @@ function validateReason(input) {
   input.setCustomValidity(byteCount > 0 && byteCount <= MAX_REASON_BYTES ? "" : message);
 }
 
-// Accepts amounts as the page prints them. "1,000" could be a decimal, so the node refuses it.
-const removeGrouping = (text) =>
-  /^\d{1,3}((,\d{3})+\.\d+|(,\d{3}){2,})$/.test(text) ? text.replaceAll(",", "") : text;
+// Accepts numbers as the page prints them. The amount "1,000" could be a decimal, so the node
+// refuses it.
+function removeGrouping(text, {name, isInteger}) {
+  const pattern = isInteger ? /^\d{1,3}(,\d{3})+$/ : /^\d{1,3}((,\d{3})+\.\d+|(,\d{3}){2,})$/;
+  return name !== "symbol" && pattern.test(text) ? text.replaceAll(",", "") : text;
+}
 
 // `action` has a path, title and description, fixed `values`, and the `fields` to ask for.
 function confirmAction({fields = [], ...action}) {
@@ -111,9 +114,10 @@ function confirmAction({fields = [], ...action}) {
   form.onsubmit = (event) => {
     event.preventDefault();
     dialog.close();
-    const entries = [...new FormData(form)].map(([name, value]) =>
-      [name, ["reason", "symbol"].includes(name) ? value.trim() : removeGrouping(value.trim())]);
+    const entries = fields.map(
+      (field) => [field.name, removeGrouping(form.elements[field.name].value.trim(), field)]);
     const values = Object.fromEntries(entries.filter(([, value]) => value !== ""));
+    values.reason = form.reason.value.trim();
     runAction({...action, values: {...action.values, ...values}});
   };
   dialog.showModal();

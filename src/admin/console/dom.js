@@ -26,7 +26,11 @@ function patchChildren(parent, newNodes) {
     } else if (node.cloneNode().isEqualNode(newNode.cloneNode())) {
       patchChildren(node, [...newNode.childNodes]);
     } else {
+      const hasFocus = node === document.activeElement;
       node.replaceWith(newNode);
+      if (hasFocus) {
+        newNode.focus?.();
+      }
     }
   });
   [...parent.childNodes].slice(newNodes.length).forEach((node) => node.remove());

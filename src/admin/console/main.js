@@ -54,12 +54,13 @@ async function refreshPoll(poll, signal) {
     return;
   }
   setFreshness(poll, !error);
-  if (error) {
-    pollErrors.set(poll, error.message);
-    poll.renderError?.(error);
-  } else {
-    pollErrors.delete(poll);
+  pollErrors.delete(poll);
+  if (!error) {
     poll.renderData(data);
+  } else if (["unknown_account", "invalid_argument"].includes(error.code)) {
+    poll.renderUnknownId?.();  // An account id is the only argument that a user gives a poll.
+  } else {
+    pollErrors.set(poll, error.message);
   }
   renderPollErrors();
 }
@@ -111,7 +112,7 @@ getElement("login-form").onsubmit = (event) => {
 };
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = `account=${event.target.account.value}`;
+  location.hash = `account=${event.target.account.value.trim()}`;
   event.target.reset();
 };
 // A reload would fail if the node that served the page is down.

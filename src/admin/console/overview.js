@@ -1,7 +1,7 @@
 // The overview page. Rates and percentiles are differences between two polls of each node.
 
 const LATENCY_HISTOGRAM = "gateway_order_latency_microseconds";
-const MAX_KILLED_ROWS = 20;
+const INITIAL_KILLED_ROW_LIMIT = 20;
 const MAX_NAMED_NODES = 3;
 
 const LATENCY_CHART = {
@@ -179,8 +179,10 @@ function renderTopAccounts({accounts, account_count: accountCount}) {
     makeTable(["Account", "", ">Used", ">Filled", ">Reserved", ">Balance"], rows, "No accounts"));
 }
 
+let killedRowLimit = INITIAL_KILLED_ROW_LIMIT;
+
 async function fetchKilledAccounts() {
-  const fetchList = (filter) => fetchQuery("account/list", {...filter, limit: MAX_KILLED_ROWS});
+  const fetchList = (filter) => fetchQuery("account/list", {...filter, limit: killedRowLimit});
   const killed = await fetchList({killed: true});
   const pending = killed.kill_pending_count ? await fetchList({kill_pending: true}) : {accounts: []};
   const accounts = [...pending.accounts, ...killed.accounts];
@@ -190,19 +192,27 @@ async function fetchKilledAccounts() {
 function renderKilledAccounts({accounts, totalCount}) {
   renderInto("killed-count", makeText(accounts.length < totalCount ?
     `${accounts.length} of ${formatCount(totalCount)}` : ""));
+  getElement("more-killed").hidden = accounts.length >= totalCount;
   const rows = accounts.map((account) => [makeAccountLink(account.account_id),
     makeKillBadge(account), formatAmount(account.filled), formatAmount(account.balance)]);
   renderInto("killed-accounts",
     makeTable(["Account", "State", ">Filled", ">Balance"], rows, "No account is killed"));
 }
 
+getElement("more-killed").onclick = () => {
+  killedRowLimit *= 5;
+  refreshPoll(KILLED_ACCOUNTS_POLL, pageController.signal);
+};
+
+const KILLED_ACCOUNTS_POLL = {
+  intervalMs: 3000,
+  elementIds: ["killed-accounts"],
+  fetchData: fetchKilledAccounts,
+  renderData: renderKilledAccounts,
+};
+
 const OVERVIEW_POLLS = [
-  {
-    intervalMs: 3000,
-    elementIds: ["killed-accounts"],
-    fetchData: fetchKilledAccounts,
-    renderData: renderKilledAccounts,
-  },
+  KILLED_ACCOUNTS_POLL,
   {
     intervalMs: 3000,
     elementIds: ["top-accounts"],
