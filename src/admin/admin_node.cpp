@@ -19,7 +19,7 @@ AdminNode::AdminNode(const NodeContext& context)
                                         "Channels that the sequencer closed")} {}
 
 void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
-                             ReplyHandler on_reply) {
+                             ReplyHandler on_reply, std::string_view audit_row) {
   const RequestId request_id = key.id;
   const std::uint64_t batch_hash =
       XXH3_64bits_withSeed(batch.data(), batch.size_bytes(), key.id_high);
@@ -29,6 +29,9 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
     }
     pending_requests_[request_id] = {.batch_hash = batch_hash, .send_time = poll_time_};
     ++uncommitted_count_;
+    for (const AuditRowPart& part : split_audit_row(key.get_row_key(), audit_row)) {
+      channel_.send_message(part);
+    }
     send_batch(key, batch);
   }
   PendingRequest& request = pending_requests_[request_id];

@@ -29,9 +29,10 @@ class AdminNode final : public Node {
 
   /// Sends `batch` as one atomic request, and calls `on_reply` once. After kUnavailable the caller
   /// retries with the same id, because an earlier attempt may have applied. `on_reply` may be
-  /// dropped after kSubmitTimeout.
+  /// dropped after kSubmitTimeout. The sequencer keeps a kill's `audit_row` until its release.
   void submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
-                    ReplyHandler on_reply);
+                    ReplyHandler on_reply, std::string_view audit_row = {});
+  void release_audit_row(AuditRowKey key) { channel_.send_message(AuditRowRelease{.key = key}); }
   /// Reads the sequencer's action clock. Calls `on_time` once, with std::nullopt if the channel is
   /// reset or full.
   void request_action_time(TimeHandler on_time);

@@ -30,11 +30,6 @@ std::string make_audit_file_name(const NodeContext& context) {
 
 }  // namespace
 
-void add_audit_fallback(NodeRuntime& runtime) {
-  add_fallback_routes(runtime.get_http_router(), runtime.get_node_config().data_directory,
-                      make_audit_file_name(runtime.get_context()));
-}
-
 Result<> run_admin_node(NodeRuntime& runtime) {
   // By default each HTTP thread gets an arena, which keeps the memory of its largest query.
   ::mallopt(M_ARENA_MAX, 4);

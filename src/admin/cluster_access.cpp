@@ -60,13 +60,23 @@ ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
 }
 
 std::shared_ptr<PendingReply> ClusterAccess::submit_batch(const RequestKey& key,
-                                                          std::span<const AdminRequest> batch) {
+                                                          std::span<const AdminRequest> batch,
+                                                          std::string_view audit_row) {
   auto result = std::make_shared<PendingReply>();
   const auto set_reply = [result](const AdminReply& reply) { result->set_reply(reply); };
-  if (!loop_.execute_task([&] { node_.submit_batch(key, batch, set_reply); })) {
+  if (!loop_.execute_task([&] { node_.submit_batch(key, batch, set_reply, audit_row); })) {
     set_reply({.status = RequestStatus::kUnavailable});
   }
   return result;
+}
+
+void ClusterAccess::release_audit_rows(std::span<const AuditRowKey> keys) {
+  // A row whose release is lost is imported and released again.
+  std::ignore = loop_.execute_task([&] {
+    for (const AuditRowKey key : keys) {
+      node_.release_audit_row(key);
+    }
+  });
 }
 
 std::future<std::optional<WallTime>> ClusterAccess::request_action_time() {

@@ -42,7 +42,9 @@ class ClusterAccess {
 
   /// Does not wait. The result gets the sequencer's final reply, or kUnavailable.
   [[nodiscard]] std::shared_ptr<PendingReply> submit_batch(const RequestKey& key,
-                                                           std::span<const AdminRequest> batch);
+                                                           std::span<const AdminRequest> batch,
+                                                           std::string_view audit_row);
+  void release_audit_rows(std::span<const AuditRowKey> keys);
   /// Does not wait. As AdminNode::request_action_time.
   [[nodiscard]] std::future<std::optional<WallTime>> request_action_time();
   /// Says what a request without a final reply is waiting for.

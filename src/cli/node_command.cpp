@@ -7,6 +7,8 @@
 
 #include "accounts/account_service.h"
 #include "admin/admin_process.h"
+#include "admin/audit/kill_row_export.h"
+#include "admin/audit/old_kill_records.h"
 #include "cluster/storage_routes.h"
 #include "config/genesis_file.h"
 #include "config/password_key_record.h"
@@ -55,7 +57,10 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
     add_repair_routes(runtime, *node);
-    admin::add_audit_fallback(runtime);
+    admin::add_kill_row_route(runtime,
+                              std::bind_front(&AdminProcessor::list_kill_audit_rows,
+                                              &node->get_sequencer().get_admin_processor()));
+    admin::add_fallback_routes(runtime.get_http_router(), runtime.get_node_config().data_directory);
     if (const unsigned generation = runtime.get_context().genesis.generation; generation > 0) {
       KESTREL_RETURN_IF_ERROR(record_generation(runtime.get_deployment(), generation));
     } else if (const auto record = read_highest_generation(runtime.get_deployment());

@@ -130,7 +130,7 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
       check_generation_is_known(deployment, genesis->generation, options.min_generation));
   KESTREL_RETURN_IF_ERROR(check_consent(options, state->next_genesis));
 
-  KESTREL_RETURN_IF_ERROR(collect_fallback_records(cluster, state->sources).map(print_warnings));
+  KESTREL_RETURN_IF_ERROR(collect_kill_records(cluster, *state).map(print_warnings));
   const fs::path voided_path =
       deployment.get_directory() /
       fmt::format("voided-executions.generation-{}.csv", genesis->generation);

@@ -12,7 +12,8 @@
 #include <thread>
 
 #include "admin/audit/audit_mirror.h"
-#include "admin/audit/audit_spool.h"
+#include "admin/audit/kill_row_export.h"
+#include "admin/audit/old_kill_records.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 #include "recovery/file_copy.h"
@@ -149,8 +150,7 @@ Result<std::vector<Json>> read_spooled_records(const LocalCluster& cluster) {
   std::vector<Json> records;
   for (const NodeId node_id : cluster.get_local_nodes()) {
     if (node_id.role == Role::kAdmin) {
-      const auto node_records =
-          admin::AuditSpool{cluster.get_deployment(), node_id}.read_records(status.st_uid);
+      const auto node_records = admin::read_spool(cluster.get_deployment(), node_id, status.st_uid);
       KESTREL_RETURN_IF_ERROR(node_records);
       records.insert(records.end(), node_records->begin(), node_records->end());
     }
@@ -158,12 +158,14 @@ Result<std::vector<Json>> read_spooled_records(const LocalCluster& cluster) {
   return records;
 }
 
-/// Replaces the audit file at `path`. A record that another file has too is listed once.
-Result<> write_audit_file(const fs::path& path, std::span<const Json> records) {
+/// Adds an audit file to `directory`. A record that another file has too is listed once.
+Result<> write_kill_records(const fs::path& directory, std::span<const Json> records) {
   if (records.empty()) {
     return {};
   }
-  const auto store = admin::AuditStore::open(path.parent_path(), path.filename());
+  std::random_device random_source;
+  const auto store = admin::AuditStore::open(
+      directory, fmt::format("kills-{:08x}{:08x}.jsonl", random_source(), random_source()));
   KESTREL_RETURN_IF_ERROR(store);
   for (const Json& record : records) {
     (*store)->append_record((*store)->allocate_number(), record);
@@ -206,7 +208,7 @@ Result<> merge_audit_files(std::span<const fs::path> sources, const fs::path& de
 }
 
 Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
-                                                   std::span<const CompletedRequest> requests,
+                                                   const SurvivingState& state,
                                                    const fs::path& destination) {
   constexpr int kMaxAttemptCount = 8;  // The newest actions' outcomes may still be on their way.
   constexpr Duration kRetryInterval = 250ms;
@@ -214,9 +216,9 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
   // Read before the files, because a node removes its spool once its file has the records.
   const auto spooled_records = read_spooled_records(cluster);
   KESTREL_RETURN_IF_ERROR(spooled_records);
-  std::random_device random_source;
-  const fs::path spool_copy_path =
-      destination / fmt::format("spool-{:08x}{:08x}.jsonl", random_source(), random_source());
+  KESTREL_RETURN_IF_ERROR(write_kill_records(destination, *spooled_records));
+  KESTREL_RETURN_IF_ERROR(
+      write_kill_records(destination, admin::make_kill_records(state.kill_audit_rows)));
   for (int attempt = 1;; ++attempt) {
     std::vector<fs::path> sources;
     std::vector<std::string> unread_names;
@@ -230,9 +232,10 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
       }
     }
     KESTREL_RETURN_IF_ERROR(merge_audit_files(sources, destination));
-    KESTREL_RETURN_IF_ERROR(write_audit_file(spool_copy_path, *spooled_records));
     const auto result =
-        unread_names.empty() ? Result<>{} : check_has_outcomes(destination, requests);
+        unread_names.empty()
+            ? Result<>{}
+            : check_has_outcomes(destination, state.next_genesis.completed_requests);
     if (result) {
       fs::remove_all(staging_path);
       return unread_names;
@@ -245,28 +248,29 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
   }
 }
 
-Result<std::vector<std::string>> collect_fallback_records(const LocalCluster& cluster,
-                                                          std::span<const SourceSummary> sources) {
+Result<std::vector<std::string>> collect_kill_records(const LocalCluster& cluster,
+                                                      const SurvivingState& state) {
+  const Deployment& deployment = cluster.get_deployment();
   const auto& node_ids = cluster.get_local_nodes();
   const auto admin_id = std::ranges::find(node_ids, Role::kAdmin, &NodeId::role);
-  std::vector<std::string> warnings;
-  for (const SourceSummary& source : sources) {
-    const fs::path directory = admin::get_fallback_directory(source.directory);
-    if (list_audit_files(directory).empty()) {
-      continue;
+  const bool has_admin = admin_id != node_ids.end();
+  const fs::path destination = has_admin ? deployment.find_node(*admin_id)->data_directory
+                                         : deployment.get_directory() / "kill-records";
+  for (const SourceSummary& source : state.sources) {
+    const std::array directories{admin::get_fallback_directory(source.directory), destination};
+    if (!list_audit_files(directories.front()).empty()) {
+      KESTREL_RETURN_IF_ERROR(merge_audit_files(directories, destination));
     }
-    if (admin_id == node_ids.end()) {
-      warnings.push_back(
-          fmt::format("this host has no admin node: copy the files in {} to an admin node's data "
-                      "directory before it starts",
-                      directory.string()));
-      continue;
-    }
-    const std::array directories{directory,
-                                 cluster.get_deployment().find_node(*admin_id)->data_directory};
-    KESTREL_RETURN_IF_ERROR(merge_audit_files(directories, directories.back()));
   }
-  return warnings;
+  KESTREL_RETURN_IF_ERROR(
+      write_kill_records(destination, admin::make_kill_records(state.kill_audit_rows)));
+  if (has_admin || list_audit_files(destination).empty()) {
+    return {};
+  }
+  return std::vector{fmt::format(
+      "this host has no admin node: copy the files in {} to an admin node's data directory before "
+      "it starts",
+      destination.string())};
 }
 
 AuditedRequests read_audited_requests(std::span<const fs::path> directories) {

@@ -16,17 +16,17 @@ namespace kestrel {
 [[nodiscard]] Result<> merge_audit_files(std::span<const std::filesystem::path> sources,
                                          const std::filesystem::path& destination);
 
-/// Merges all nodes' audit files and this host's spools into `destination`. A record may be on one
-/// disk only, so if an admin node cannot be read, it fails unless the others have the outcome of
-/// every action of `requests`. Returns the names of such nodes.
+/// Merges all nodes' audit files and the kill rows of `state` into `destination`. A record may be
+/// on one disk only, so if an admin node cannot be read, it fails unless the others have the
+/// outcome of every action of `state`. Returns the names of such nodes.
 [[nodiscard]] Result<std::vector<std::string>> copy_audit_record(
-    const LocalCluster& cluster, std::span<const CompletedRequest> requests,
+    const LocalCluster& cluster, const SurvivingState& state,
     const std::filesystem::path& destination);
 
-/// Gives a stopped admin node of this host the audit files in the sequencer directories `sources`,
+/// Gives a stopped admin node of this host the kill records that only the sources of `state` have,
 /// which a new generation archives. Without such a node, returns what the operator must copy.
-[[nodiscard]] Result<std::vector<std::string>> collect_fallback_records(
-    const LocalCluster& cluster, std::span<const SourceSummary> sources);
+[[nodiscard]] Result<std::vector<std::string>> collect_kill_records(const LocalCluster& cluster,
+                                                                    const SurvivingState& state);
 
 /// Skips missing directories and corrupt lines.
 [[nodiscard]] AuditedRequests read_audited_requests(

@@ -74,8 +74,7 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   BackupSummary summary = make_summary(copy->state, copy->lost_ranges);
   KESTREL_RETURN_IF_ERROR(check_logged_trades(*genesis, copy->state, *leaderless_engines));
   // Copied last, so that it has an attempt for every action in the backup.
-  const auto unread_names = copy_audit_record(cluster, copy->state.next_genesis.completed_requests,
-                                              directory / kAuditName);
+  const auto unread_names = copy_audit_record(cluster, copy->state, directory / kAuditName);
   KESTREL_RETURN_IF_ERROR(unread_names);
   for (const std::string& name : *unread_names) {
     summary.warnings.push_back(fmt::format(

@@ -248,6 +248,8 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   }
   ExchangeState state = service.get_sequencer().get_state();
   RequestLog requests = service.get_sequencer().get_request_log();
+  result.kill_audit_rows =
+      service.get_sequencer().get_admin_processor().list_kill_audit_rows({}, SIZE_MAX);
   result.log_sequence = state.get_last_sequence();
   JournalTail tail{state, requests,
                    options.audited_requests};  // `state` passes its events to `service`.

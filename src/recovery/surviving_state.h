@@ -10,6 +10,7 @@
 #include "core/result.h"
 #include "recovery/journal_tail.h"
 #include "replication/log_entry.h"
+#include "wire/kill_audit_row.h"
 #include "wire/stream_event.h"
 
 namespace kestrel {
@@ -29,6 +30,7 @@ struct SurvivingState {
   Sequence log_sequence{};       // Later events came from trade journals alone.
   Sequence readable_sequence{};  // The sources have every later event through it.
   std::vector<Sequence> unidentified_sequences;  // See JournalTail.
+  std::vector<KillAuditRow> kill_audit_rows;     // `next_genesis` does not have them.
   std::vector<SourceSummary> sources;
   std::vector<StreamEvent> unjournaled_events;  // Those that only the log had, ascending.
   Sequence checkpoint_sequence{};               // At which the replay started.

@@ -43,6 +43,10 @@ void AdminProcessor::on_message(NodeId peer, Bytes message, WallTime time) {
   } else if (type == MessageType::kActionTimeRequest) {
     channels_.send_message(peer, ActionTimeReply{.tag = load_value<ActionTimeRequest>(message).tag,
                                                  .time = action_times_.read_clock(time)});
+  } else if (type == MessageType::kAuditRowPart) {
+    kill_audit_rows_.add_part(peer, load_value<AuditRowPart>(message));
+  } else if (type == MessageType::kAuditRowRelease) {
+    kill_audit_rows_.release_row(load_value<AuditRowRelease>(message).key);
   }
 }
 
@@ -106,6 +110,7 @@ void AdminProcessor::on_channel_closed(NodeId peer) {
     batch->second.clear();
   }
   withdrawals_.on_channel_closed(peer);
+  kill_audit_rows_.on_channel_closed(peer);
 }
 
 void AdminProcessor::close_market() {
@@ -125,8 +130,20 @@ const CompletedRequest* AdminProcessor::find_confirmed_outcome(OutcomeRequest re
              : nullptr;
 }
 
+std::vector<KillAuditRow> AdminProcessor::list_kill_audit_rows(AuditRowKey first,
+                                                               std::size_t limit) const {
+  std::vector<KillAuditRow> rows = kill_audit_rows_.list_rows(first, limit);
+  for (KillAuditRow& row : rows) {
+    if (const auto* outcome =
+            find_confirmed_outcome({row.key.request_id, row.key.request_id_high})) {
+      row.outcome = *outcome;
+    }
+  }
+  return rows;
+}
+
 std::size_t AdminProcessor::get_state_size() const {
-  std::size_t size = request_log_.get_state_size();
+  std::size_t size = request_log_.get_state_size() + kill_audit_rows_.get_state_size();
   for (const auto& [peer, batch] : batches_) {
     size += batch.size() * sizeof(AdminRequest);
   }
@@ -142,6 +159,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kRequestLog, request_log_);
   save_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   save_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
+  save_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -153,6 +171,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_section(checkpoint, SectionTag::kRequestLog, request_log_);
   load_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   load_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
+  load_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
 }
 
 void AdminProcessor::load_v1_state(Bytes& checkpoint) {

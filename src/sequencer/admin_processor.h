@@ -10,6 +10,7 @@
 #include "sequencer/admin_actions.h"
 #include "sequencer/admin_validation.h"
 #include "sequencer/awaited_bounds.h"
+#include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
 
 namespace kestrel {
@@ -35,6 +36,9 @@ class AdminProcessor {
   [[nodiscard]] const RequestLog& get_request_log() const { return request_log_; }
   /// Returns null unless the id has an outcome that no engine has yet to apply.
   [[nodiscard]] const CompletedRequest* find_confirmed_outcome(OutcomeRequest request) const;
+  /// As KillAuditRows::list_rows, with the outcomes.
+  [[nodiscard]] std::vector<KillAuditRow> list_kill_audit_rows(AuditRowKey first,
+                                                               std::size_t limit) const;
   [[nodiscard]] std::size_t get_state_size() const;
 
   void save_state(CheckpointWriter& checkpoint) const;
@@ -88,6 +92,7 @@ class AdminProcessor {
   AdminActions actions_;
   ActionTimes action_times_;
   AwaitedBounds awaited_bounds_;
+  KillAuditRows kill_audit_rows_;
   std::map<NodeId, Batch> batches_;  // What each peer has sent of its next request.
   std::optional<ActiveRequest> active_;
   std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_{XXH3_createState(),

@@ -34,6 +34,7 @@ class SequencerNode final : public Node, private Service {
   }
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
+  [[nodiscard]] const Sequencer& get_sequencer() const { return sequencer_; }
   /// For inspection by the simulator, once the replica is open.
   [[nodiscard]] const StreamServer& get_stream_server() const { return *stream_server_; }
 

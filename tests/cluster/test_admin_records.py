@@ -144,7 +144,7 @@ def test_journal_command_reads_running_replicas(cluster):
         return [row["type"] for row in read_journal(*arguments, "--account-id", 2)]
 
     wait_for_value(lambda: read_types("log", engine_directory), ["fence", "enter", "enter"])
-    wait_for_value(lambda: read_types("log", sequencer_directory), ["acquire", "trade"])
+    wait_for_value(lambda: read_types("log", sequencer_directory), ["login", "trade"])
     wait_for_value(lambda: read_types("trades", sequencer_directory),
                    ["epoch_granted", "trade_report", "trade_report"])
     rows = read_journal("trades", sequencer_directory, "--first", 2, "--last", 3)

@@ -104,22 +104,41 @@ def test_clean_stop_records_a_kill_on_a_full_disk(init_exchange):
         assert "applied" in list_outcomes(desk)
 
 
-def kill_account_without_admin_disks(cluster, has_fallback=False):
-    """Return the kill's sequence, after a crash of every admin node."""
-    admins = cluster.get_nodes("admin")
-    for node in admins:
+def remove_admin_disks(cluster):
+    for node in cluster.get_nodes("admin"):
         wait_until((node.data_directory / "reserved-space").exists)
         shutil.rmtree(node.data_directory)
-    if not has_fallback:  # Only the spool can then keep the record.
-        for node in cluster.get_nodes("sequencer"):
-            (node.data_directory / "audit").symlink_to("missing/directory")
+
+
+def kill_account_without_admin_disks(cluster):
+    """Return the kill's sequence, after a crash of every admin node."""
+    remove_admin_disks(cluster)
     sequence = RiskDesk(cluster).fetch_json("account kill 1 --reason runaway")["sequence"]
-    if has_fallback:  # The kill itself waits only 100 ms for a slow disk.
-        wait_until(lambda: any('"outcome":"applied"' in path.read_text() for path in
-                               cluster.directory.glob("data/sequencer-*/audit/*.jsonl")),
-                   "the outcome at a sequencer replica")
-    kill_nodes(admins)
+    kill_nodes(cluster.get_nodes("admin"))
     return sequence
+
+
+def count_kill_rows(cluster):
+    """Return how many audit rows the sequencer's replicas hold in all."""
+    return sum(len(json.loads(node.send_request("GET", "/internal/v1/kill-rows")[1]))
+               for node in cluster.get_nodes("sequencer"))
+
+
+def store_kill_as_earlier_release(cluster, location):
+    """Stop the cluster, with a kill's record only in a "spool" or a "fallback" directory."""
+    RiskDesk(cluster).run_command("account kill 1 --reason runaway")
+    wait_for_value(lambda: count_kill_rows(cluster), 0)
+    cluster.run_command("down")
+    paths = list(cluster.directory.glob("data/admin-*/*.jsonl"))
+    source_path = max(paths, key=os.path.getsize)
+    path = (pathlib.Path(f"/dev/shm/{cluster.config['shared_memory_prefix']}-admin-0.audit")
+            if location == "spool"
+            else cluster.nodes["sequencer-1"].data_directory / "audit" / source_path.name)
+    path.parent.mkdir(exist_ok=True)
+    shutil.copy(source_path, path)
+    for admin_path in paths:
+        admin_path.unlink()
+    return path
 
 
 @pytest.mark.parametrize("should_stop_cluster", [False, True])
@@ -133,45 +152,68 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes(
     assert {(record["sequence"], record["arguments"]["reason"])
             for record in RiskDesk(cluster).fetch_audit_records()
             if record["sequence"]} == {(sequence, "runaway")}
-    pattern = f"{cluster.config['shared_memory_prefix']}-*.audit"
-    wait_for_value(lambda: list(pathlib.Path("/dev/shm").glob(pattern)), [])
+    wait_for_value(lambda: count_kill_rows(cluster), 0)
 
 
-def test_backup_has_the_kill_that_only_a_spool_records(start_exchange, tmp_path):
+def test_backup_has_the_kill_that_only_the_sequencer_records(start_exchange, tmp_path):
     cluster = start_exchange()
     sequence = kill_account_without_admin_disks(cluster)
     for node in cluster.get_nodes("admin"):
         node.data_directory.mkdir(exist_ok=True)
     cluster.run_command("down")
     cluster.run_command("backup", tmp_path / "backup")
-    for should_remove_spools in [False, True]:
-        if should_remove_spools:
-            cluster.run_command("down", "--force")
-        shutil.rmtree(cluster.directory)
-        cluster.run_command("restore", tmp_path / "backup")
-        cluster.start_nodes()
-        assert {(record["sequence"], record["arguments"]["reason"])
-                for record in RiskDesk(cluster).fetch_audit_records()
-                if record["sequence"]} == {(sequence, "runaway")}
-        assert list_outcomes(RiskDesk(cluster)).count("applied") == 1
+    restore_backup(cluster, tmp_path / "backup")
+    cluster.start_nodes()
+    record, = RiskDesk(cluster).fetch_audit_records("--limit=1")
+    assert (record["sequence"], record["arguments"]["reason"]) == (sequence, "runaway")
+    assert list_outcomes(RiskDesk(cluster)).count("applied") == 1
+
+
+def test_rows_of_many_kills_with_long_reasons_are_recovered(start_exchange):
+    cluster = start_exchange()
+    remove_admin_disks(cluster)
+    reasons = {f"{index:03}" + "\x01" * 197 for index in range(300)}  # Two pages, of escaped text.
+    with ThreadPoolExecutor(16) as executor:
+        replies = executor.map(lambda reason: cluster.nodes["admin-0"].send_request(
+            "POST", "/api/v1/account/kill", json.dumps({"account_id": 1, "reason": reason})),
+            reasons)
+        assert {status for status, _ in replies} == {200}
+    kill_nodes(cluster.get_nodes("admin"))
+    cluster.start_nodes()
+    assert sorted((record["arguments"]["reason"], record["outcome"])
+                  for record in RiskDesk(cluster).fetch_audit_records("--limit=1000")) == sorted(
+                      (reason, "applied") for reason in reasons)
+    wait_for_value(lambda: count_kill_rows(cluster), 0)
+
+
+@pytest.mark.parametrize("procedure", ["up", "backup", "new-generation"])
+@pytest.mark.parametrize("location", ["spool", "fallback"])
+def test_kill_record_of_an_earlier_release_is_kept(start_exchange, tmp_path, location, procedure):
+    cluster = start_exchange()
+    path = store_kill_as_earlier_release(cluster, location)
+    if procedure == "backup":
+        cluster.run_command("backup", tmp_path / "backup")
+        path.unlink()
+        restore_backup(cluster, tmp_path / "backup")
+    elif procedure == "new-generation":
+        start_new_generation(cluster, "--generation=1")
+    cluster.start_nodes()
+    assert list_outcomes(RiskDesk(cluster)) == ["applied"]
+    if location == "spool":
+        wait_until(lambda: not path.exists(), "the spool's removal")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's owner needs root")
 def test_backup_by_root_reads_only_the_spools_of_the_cluster_owner(start_exchange, tmp_path):
     service_user_id = 65534
     cluster = start_exchange()
-    kill_account_without_admin_disks(cluster)
-    for node in cluster.get_nodes("admin"):
-        node.data_directory.mkdir(exist_ok=True)
-    for path in cluster.list_shared_memory_files():
-        if path.suffix == ".audit":
-            os.chown(path, service_user_id, -1)
+    os.chown(store_kill_as_earlier_release(cluster, "spool"), service_user_id, -1)
     result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "refused",
                          expected_exit_code=1)
     assert f"has owner {service_user_id}" in result.stderr
     os.chown(cluster.directory, service_user_id, -1)
     cluster.run_command("backup", tmp_path / "backup")
-    [path] = tmp_path.glob("backup/audit/spool-*.jsonl")
+    [path] = tmp_path.glob("backup/audit/kills-*.jsonl")
     assert "runaway" in path.read_text()
 
 
@@ -179,7 +221,7 @@ def test_backup_by_root_reads_only_the_spools_of_the_cluster_owner(start_exchang
 def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(
         start_exchange, tmp_path, procedure):
     cluster = start_exchange("replication.durability=fsync")
-    sequence = kill_account_without_admin_disks(cluster, has_fallback=True)
+    sequence = kill_account_without_admin_disks(cluster)
     cluster.run_command("down", "--force")
     if procedure == "backup":
         cluster.run_command("backup", tmp_path / "backup")
@@ -196,8 +238,6 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(
         cluster.run_command("down")
 
 
-@pytest.mark.xfail(reason="K17: a kill is confirmed although no disk has its record",
-                   raises=pytest.fail.Exception, strict=True)
 def test_kill_is_recorded_although_no_disk_takes_its_record_before_a_power_loss(start_exchange):
     cluster = start_exchange("replication.durability=fsync")
     sequence = kill_account_without_admin_disks(cluster)
@@ -205,8 +245,7 @@ def test_kill_is_recorded_although_no_disk_takes_its_record_before_a_power_loss(
     cluster.start_nodes()
     desk = RiskDesk(cluster)
     assert desk.fetch_json("account show 1")["killed"]
-    if sequence not in [record["sequence"] for record in desk.fetch_audit_records()]:
-        pytest.fail(f"the audit record lacks the kill at sequence {sequence}")
+    assert sequence in [record["sequence"] for record in desk.fetch_audit_records()]
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])

@@ -415,8 +415,8 @@ def test_sign_out_stops_the_retries_and_keeps_their_status(cluster, console):
     console.wait_for_text("#account-totals", "Balance")
     kill_nodes(cluster.get_nodes("admin"))
     console.browser.execute_script("""
-        const sendRetries = sendAction;
-        sendAction = (...values) => sendRetries(...values).finally(() => window.hasEnded = true);""")
+        const send = sendAction;
+        sendAction = (...values) => send(...values).finally(() => window.hasEnded = true);""")
     console.send_action("#withdraw", amount="5")
     console.wait_for_text("#action-result", "retry 1")
     console.find_element("#sign-out").click()

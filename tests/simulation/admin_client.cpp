@@ -141,8 +141,22 @@ void AdminClient::add_request(Request request) {
   spdlog::debug("admin request {}: type {} account {}, {} parts", request_id,
                 request.batch.front().event.type, request.batch.front().event.account_id,
                 request.batch.size());
+  if (request.batch.front().event.type == EventType::kAccountKilled) {
+    add_kill_audit_row(request_id);
+  }
   queue_request(request);
   requests_.emplace(request_id, std::move(request));
+}
+
+void AdminClient::add_kill_audit_row(RequestId request_id) {
+  constexpr std::size_t kMaxUnreleasedCount = 2;
+  auto& rows = truth_.kill_audit_rows;
+  if (rows.size() == kMaxUnreleasedCount) {
+    unsent_requests_.emplace_back(AuditRowRelease{.key = rows.extract(rows.begin()).key()});
+  }
+  // Up to 6 parts, which several log entries hold.
+  const std::uint64_t number = to_underlying(request_id);
+  rows[{request_id}].assign(1 + number * 199 % 1200, static_cast<char>('a' + number % 26));
 }
 
 void AdminClient::queue_request(const Request& request) {
@@ -156,6 +170,11 @@ void AdminClient::queue_request(const Request& request) {
   if (const StreamEvent& event = request.batch.front().event;
       event.type == EventType::kWithdrawal) {
     history_.on_withdrawal_request(event.account_id, event.get_body<Transfer>().amount);
+  }
+  if (const auto row = truth_.kill_audit_rows.find({request.batch.front().request_id});
+      row != truth_.kill_audit_rows.end()) {
+    std::ranges::copy(split_audit_row(row->first, row->second),
+                      std::back_inserter(unsent_requests_));
   }
   if (request.batch.size() == 1) {
     unsent_requests_.emplace_back(

@@ -69,6 +69,7 @@ class AdminClient {
 
   void add_request(Request request);
   void queue_request(const Request& request);
+  void add_kill_audit_row(RequestId request_id);
   void resend_unanswered_requests();
   void on_time_reply(const ActionTimeReply& reply);
   void on_reply(const AdminReply& reply);
@@ -82,7 +83,9 @@ class AdminClient {
   GroundTruth& truth_;
   history::CheckerShard& history_;
   std::map<RequestId, Request> requests_;
-  std::deque<std::variant<AdminRequest, OrderedAdminRequest, ActionTimeRequest>> unsent_requests_;
+  std::deque<std::variant<AdminRequest, OrderedAdminRequest, ActionTimeRequest, AuditRowPart,
+                          AuditRowRelease>>
+      unsent_requests_;
 };
 
 }  // namespace kestrel::simulation

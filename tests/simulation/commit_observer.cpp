@@ -81,6 +81,17 @@ void CommitObserver::observe_stream(const StreamServer& server, DiskReader& disk
   }
 }
 
+void CommitObserver::observe_kill_audit_rows(const AdminProcessor& processor) const {
+  for (const auto& [key, text] : truth_.kill_audit_rows) {
+    if (processor.get_request_log().find_request({.request_id = key.request_id}) != nullptr) {
+      const std::vector<KillAuditRow> rows = processor.list_kill_audit_rows(key, 1);
+      checks_.require(!rows.empty() && rows[0].key == key && rows[0].text == text,
+                      Check::kDurableAck,
+                      "a replica has applied the kill {} but lacks its audit row", key.request_id);
+    }
+  }
+}
+
 void CommitObserver::check_quorum(NodeId node_id, const Group& group, LogPosition position) const {
   const auto copy_count = std::ranges::count_if(
       group.highest_positions, [&](LogPosition highest) { return highest >= position; });

@@ -8,6 +8,7 @@
 #include "channel/channel_command.h"
 #include "checker/checker.h"
 #include "replication/replicated_log.h"
+#include "sequencer/admin_processor.h"
 #include "simulation/model_engine.h"
 #include "simulation/stream_model.h"
 #include "stream/server/stream_server.h"
@@ -28,6 +29,8 @@ class CommitObserver {
 
   void observe_log(NodeId node_id, const replication::ReplicatedLog& log, Cursor& cursor);
   void observe_stream(const StreamServer& server, DiskReader& disk, Cursor& cursor);
+  /// A replica that has applied a kill must have its audit row, until that is released.
+  void observe_kill_audit_rows(const AdminProcessor& processor) const;
 
  private:
   struct Group {

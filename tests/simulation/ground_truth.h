@@ -10,6 +10,7 @@
 #include "simulation/control_checker.h"
 #include "simulation/environment.h"
 #include "simulation/login_checker.h"
+#include "wire/admin_messages.h"
 #include "wire/stream_event.h"
 
 namespace kestrel::simulation {
@@ -119,6 +120,7 @@ struct GroundTruth {
   /// By engine: the newest sequencer command that it has committed. kNoCommandDue until a market
   /// open adds the engine.
   std::vector<Sequence> command_sequences;
+  std::map<AuditRowKey, std::string> kill_audit_rows;  // Those that are not released yet.
   static constexpr Sequence kNoCommandDue{UINT64_MAX};
   /// Orders that a client was told are not live. No engine may accept one afterwards.
   std::set<ClientOrderId> closed_orders;

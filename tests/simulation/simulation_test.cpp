@@ -49,6 +49,7 @@ constexpr const char* kRequiredCounters[] = {
     "replication_truncations_total",
     "sim_acceptances_after_control",
     "sim_admin_duplicates",
+    "sim_admin_superseded",
     "sim_approvals_at_quantity_limit",
     "sim_approvals_under_rate_limit",
     "sim_cancels_with_reason_K",

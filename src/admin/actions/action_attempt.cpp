@@ -66,6 +66,9 @@ bool ActionAttempt::record_attempt() {
     set_attempt_identity(record_, key_, submission_.batch);
     set_account_ranges(record_, submission_.batch);
     append_record(&ActionAttempt::check_attempt_record);
+    if (endpoint_.is_kill_switch()) {
+      begin_submission();
+    }
   } else {
     record_outcome();
   }
@@ -77,14 +80,8 @@ bool ActionAttempt::check_attempt_record() {
   if (!status) {
     return false;
   }
-  if (*status || endpoint_.is_kill_switch()) {
-    audit_.spool_record(record_, file_size_);
-    if (!*status && !audit_.check_local_disk()) {
-      fallback_number_ = audit_.get_fallback_sender().send_record(record_);
-    }
-    deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
-    step_ = &ActionAttempt::check_reply;
-    send_submission();
+  if (*status) {
+    begin_submission();
   } else {
     result_ = make_audit_error(status->error());
     record_outcome();
@@ -126,14 +123,6 @@ bool ActionAttempt::check_outcome_record() {
     return false;
   }
   step_ = nullptr;
-  if (endpoint_.is_kill_switch() && find_attempt_identity(record_)) {
-    audit_.spool_record(record_, file_size_);
-    if (copies->count == 0 || fallback_number_ > 0) {
-      fallback_number_ = audit_.get_fallback_sender().send_record(record_);
-      deadline_ = read_clocks().monotonic + kKillSwitchAuditTimeout;
-      step_ = &ActionAttempt::check_fallback_record;
-    }
-  }
   if (copies->count == 1) {
     spdlog::warn("only one disk has {}: {}", format_json(record_), copies->error_message);
   } else if (copies->count == 0) {
@@ -146,14 +135,6 @@ bool ActionAttempt::check_outcome_record() {
   return true;
 }
 
-bool ActionAttempt::check_fallback_record() {
-  if (!audit_.get_fallback_sender().is_stored(fallback_number_) && !has_timed_out()) {
-    return false;
-  }
-  step_ = nullptr;
-  return true;
-}
-
 void ActionAttempt::run_handler() {
   result_ = call_.and_then(std::get<Endpoint::JsonHandler>(endpoint_.handler));
   if (result_) {
@@ -161,8 +142,18 @@ void ActionAttempt::run_handler() {
   }
 }
 
+void ActionAttempt::begin_submission() {
+  deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+  step_ = &ActionAttempt::check_reply;
+  send_submission();
+}
+
 void ActionAttempt::send_submission() {
-  reply_ = call_->get_cluster().submit_batch(key_, submission_.batch);
+  const std::string audit_row = endpoint_.is_kill_switch() ? format_json(record_) : "";
+  reply_ = call_->get_cluster().submit_batch(key_, submission_.batch, audit_row);
+  if (!audit_row.empty()) {
+    audit_.release_row_when_synced(key_.get_row_key(), file_size_);
+  }
   retry_time_ = read_clocks().monotonic + retry_interval_;
   retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
 }

@@ -14,8 +14,7 @@ namespace kestrel::admin {
 /// engine, so no number of waiting actions delays a kill switch.
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
-/// Only the kill switch proceeds without that; its records are spooled until a disk accepts them,
-/// and go to the sequencer replicas if no admin disk does.
+/// Only the kill switch proceeds without that: its request carries its record to the sequencer.
 class ActionAttempt {
  public:
   /// `record` describes `request`, with an unknown outcome.
@@ -40,9 +39,9 @@ class ActionAttempt {
   bool check_attempt_record();
   bool check_reply();
   bool check_outcome_record();
-  bool check_fallback_record();
 
   void run_handler();
+  void begin_submission();
   void send_submission();
   void record_outcome();
   void append_record(Step next_step);
@@ -56,8 +55,7 @@ class ActionAttempt {
   Step step_ = &ActionAttempt::resolve_issue_time;
   MonotonicTime deadline_;  // Of `step_`.
   std::uint64_t record_number_ = audit_.get_store().allocate_number();
-  std::uint64_t file_size_ = 0;        // After this attempt's newest record.
-  std::uint64_t fallback_number_ = 0;  // Of the newest record for the sequencer replicas, or 0.
+  std::uint64_t file_size_ = 0;  // After this attempt's newest record.
   ApiResult<Json> result_;
   std::optional<IssueTimeQuery> issue_time_query_;
   ApiResult<WallTime> issue_time_ = WallTime::max();

@@ -7,6 +7,7 @@
 #include "core/date.h"
 #include "core/ids.h"
 #include "core/result.h"
+#include "wire/admin_messages.h"
 
 namespace kestrel::admin {
 
@@ -19,6 +20,8 @@ struct RequestKey {
   std::uint32_t attempt_id = 0;           // Random and non-zero.
   CyclicHour hour{};                      // Of this attempt.
   WallTime issue_time = WallTime::max();  // See OrderedAdminRequest.
+
+  [[nodiscard]] AuditRowKey get_row_key() const { return {id, id_high, attempt_id}; }
 };
 
 /// Returns "auto-YYYYMMDD-" and 32 random hexadecimal digits. The console makes the same form.

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/api/arguments.h"
+#include "admin/audit/kill_row_export.h"
+#include "admin/audit/old_kill_records.h"
 #include "io/http_client.h"
 
 namespace kestrel::admin {
@@ -81,7 +83,7 @@ AuditMirror::~AuditMirror() {
   if (const auto result = store_.sync_before_exit(); !result) {
     spdlog::error("cannot write the last audit records: {}", result.error().message);
   } else if (spooled_size_) {
-    spool_.remove_file();
+    remove_spool(cluster_.get_initial_deployment(), node_id_);
   }
 }
 
@@ -107,7 +109,6 @@ void AuditMirror::add_routes(HttpRouter& router) {
 
 void AuditMirror::start_threads() {
   recover_spooled_records();
-  fallback_sender_.start_threads();
   threads_.emplace_back([this](const std::stop_token& stop_token) {
     keep_copy_current(local_, [this] { return store_.sync_own_file(); }, stop_token);
   });
@@ -124,14 +125,15 @@ std::uint64_t AuditMirror::append_record(std::uint64_t number, Json record) {
   return appended_size_;
 }
 
-void AuditMirror::spool_record(const Json& record, std::uint64_t size) {
-  const std::lock_guard lock{mutex_};
-  if (local_.synced_size < size) {
-    spooled_size_ = appended_size_;
-    if (const auto result = spool_.append_record(record); !result) {
-      spdlog::error("a crash would lose an audit record: {}", result.error().message);
+void AuditMirror::release_row_when_synced(AuditRowKey key, std::uint64_t size) {
+  {
+    const std::lock_guard lock{mutex_};
+    unreleased_sizes_.emplace(key, size);
+    if (size > std::max(local_.synced_size, peer_.synced_size)) {
+      return;
     }
   }
+  release_synced_rows();
 }
 
 std::optional<Result<>> AuditMirror::check_local_copy(std::uint64_t size, bool has_timed_out) {
@@ -181,6 +183,7 @@ void AuditMirror::copy_from_sequencers() {
   std::vector<std::jthread> threads;
   for (const NodeConfig& node : deployment->nodes) {
     if (node.id.role == Role::kSequencer) {
+      threads.emplace_back([&] { import_kill_records(fetch_kill_records(*deployment, node)); });
       threads.emplace_back([&] { std::ignore = copy_audit_files(*deployment, node, store_); });
     }
   }
@@ -234,22 +237,62 @@ void AuditMirror::keep_copy_current(Destination& destination,
                    .attempted_size = size,
                    .error = result ? std::nullopt : std::optional{result.error()}};
     if (spooled_size_ && local_.synced_size >= *spooled_size_) {
-      spool_.remove_file();
+      remove_spool(cluster_.get_initial_deployment(), node_id_);
       spooled_size_.reset();
     }
     std::ignore = assess_local_disk();
     condition_.notify_all();
+    if (result) {
+      lock.unlock();
+      release_synced_rows();
+      lock.lock();
+    }
   }
 }
 
 // If a disk has such a record after all, the two are listed once, as one attempt.
 void AuditMirror::recover_spooled_records() {
-  const auto records = spool_.read_records();
+  const auto records = read_spool(cluster_.get_initial_deployment(), node_id_);
   if (!records) {
     return spdlog::error("cannot recover audit records: {}", records.error().message);
   }
   for (const Json& record : *records) {
     spooled_size_ = append_record(store_.allocate_number(), record);
+  }
+}
+
+void AuditMirror::import_kill_records(std::vector<Json> records) {
+  for (Json& record : records) {
+    const AuditRowKey key = get_row_key(record);
+    const std::lock_guard lock{mutex_};
+    // A row that awaits its release already has a record in this process's file.
+    if (!unreleased_sizes_.contains(key)) {
+      const auto [entry, is_new] = imported_sizes_.try_emplace(key);
+      if (is_new) {
+        appended_size_ = store_.append_record(store_.allocate_number(), std::move(record));
+        entry->second = appended_size_;
+        condition_.notify_all();
+      }
+      unreleased_sizes_.insert(*entry);
+    }
+  }
+  release_synced_rows();
+}
+
+void AuditMirror::release_synced_rows() {
+  std::vector<AuditRowKey> keys;
+  {
+    const std::lock_guard lock{mutex_};
+    std::erase_if(unreleased_sizes_, [&](const auto& entry) {
+      const bool is_synced = entry.second <= std::max(local_.synced_size, peer_.synced_size);
+      if (is_synced) {
+        keys.push_back(entry.first);
+      }
+      return is_synced;
+    });
+  }
+  if (!keys.empty()) {
+    cluster_.release_audit_rows(keys);
   }
 }
 

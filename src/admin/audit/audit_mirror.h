@@ -2,12 +2,11 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
 
-#include "admin/audit/audit_fallback.h"
-#include "admin/audit/audit_spool.h"
 #include "admin/audit/audit_store.h"
 #include "admin/cluster_access.h"
 #include "io/http_router.h"
@@ -45,14 +44,14 @@ class AuditMirror {
 
   /// Adds the routes through which peers read and append.
   void add_routes(HttpRouter& router);
-  /// First appends the records that an earlier process spooled. The destructor ends the threads.
+  /// First appends the records of an earlier release's spool. The destructor ends the threads.
   void start_threads();
 
   /// As AuditStore::append_record, and starts both copies. The checks take its result as `size`.
   std::uint64_t append_record(std::uint64_t number, Json record);
-  /// Keeps `record`, which has an "attempt" and was appended with the result `size`, across a crash
-  /// until the local disk has it. Does nothing if it already has.
-  void spool_record(const Json& record, std::uint64_t size);
+  /// Makes the sequencer drop the row of `key` once a disk has the record that was appended with
+  /// the result `size`. Call it after sending the row.
+  void release_row_when_synced(AuditRowKey key, std::uint64_t size);
   /// These return std::nullopt while a write is in progress, unless `has_timed_out`.
   [[nodiscard]] std::optional<Result<>> check_local_copy(std::uint64_t size, bool has_timed_out);
   [[nodiscard]] std::optional<Copies> check_copies(std::uint64_t size, bool has_timed_out);
@@ -61,13 +60,12 @@ class AuditMirror {
 
   /// Copies what is missing. Returns the names of the peers for which that failed.
   std::vector<std::string> copy_from_peers();
-  /// Likewise from the sequencer replicas that answer.
+  /// Likewise from the sequencer replicas that answer: the rows of kills.
   void copy_from_sequencers();
   /// Reads every file, and replaces corrupt lines with those of a peer.
   void repair_files(const std::stop_token& stop_token = {});
 
   [[nodiscard]] AuditStore& get_store() const { return store_; }
-  [[nodiscard]] FallbackSender& get_fallback_sender() { return fallback_sender_; }
 
  private:
   /// The progress of one disk's copy of this process's file.
@@ -83,6 +81,9 @@ class AuditMirror {
   void keep_copy_current(Destination& destination, const std::function<Result<>()>& write_copy,
                          const std::stop_token& stop_token);
   void recover_spooled_records();
+  void import_kill_records(std::vector<Json> records);
+  /// Waits for the event loop, so the caller must not hold `mutex_`.
+  void release_synced_rows();
   void poll_peers(const std::stop_token& stop_token);
   /// Requires `mutex_`.
   Result<> assess_local_disk();
@@ -94,15 +95,15 @@ class AuditMirror {
   AuditStore& store_;
   ClusterAccess& cluster_;
   const NodeId node_id_;
-  FallbackSender fallback_sender_{cluster_};
   std::atomic<bool> needs_repair_ = true;  // No call of repair_files has left every file intact.
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable_any condition_;
   Metric& failure_gauge_;
   std::uint64_t appended_size_ = 0;
-  AuditSpool spool_{cluster_.get_initial_deployment(), node_id_};
-  std::optional<std::uint64_t> spooled_size_;  // Covers every record in `spool_`, if it has any.
+  std::optional<std::uint64_t> spooled_size_;  // Covers the spool's records, while it has any.
+  std::map<AuditRowKey, std::uint64_t> unreleased_sizes_;  // Each covers the record of its row.
+  std::map<AuditRowKey, std::uint64_t> imported_sizes_;    // A stale replica keeps offering a row.
   Destination local_;
   Destination peer_;
   std::vector<std::jthread> threads_;  // Last, so that they end first.

@@ -75,6 +75,21 @@ void add_outcome(Json& record, const ApiResult<Json>& result) {
   }
 }
 
+bool add_stored_outcome(Json& record, const CompletedRequest& outcome) {
+  const AttemptIdentity identity = find_attempt_identity(record).value_or(AttemptIdentity{});
+  const bool is_applied = outcome.status == RequestStatus::kOk;
+  const bool is_own = is_applied && outcome.refused_index == identity.attempt_id;
+  if (!is_own && outcome.request_hash != identity.request_hash) {
+    return false;
+  }
+  if (is_applied) {
+    add_outcome(record, Json{{"duplicate", !is_own}, {"sequence", outcome.sequence}});
+  } else {
+    add_outcome(record, make_api_error(kInvalidArgument, "{}", describe_status(outcome.status)));
+  }
+  return true;
+}
+
 void remove_secret_request_id(Json& record) {
   if (record["action"] == "login create" || record["action"] == "login reset-password") {
     record["request_id"] = nullptr;

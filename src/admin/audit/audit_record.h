@@ -31,6 +31,9 @@ void set_account_ranges(Json& record, std::span<const AdminRequest> batch);
 
 /// A `result` that is no error has "sequence" and "duplicate".
 void add_outcome(Json& record, const ApiResult<Json>& result);
+/// Adds the sequencer's `outcome` to the record of an attempt. Returns false, and does nothing, if
+/// it is that of a different request with the same id.
+[[nodiscard]] bool add_stored_outcome(Json& record, const CompletedRequest& outcome);
 
 /// A repeat of an action that sets a password returns it, so only its "request_key" is recorded.
 void remove_secret_request_id(Json& record);

@@ -93,16 +93,9 @@ void OutcomeResolver::resolve_due_attempts() {
 }
 
 bool OutcomeResolver::append_outcome(const OpenAttempt& attempt, const CompletedRequest& outcome) {
-  const bool is_applied = outcome.status == RequestStatus::kOk;
-  const bool is_own = is_applied && outcome.refused_index == attempt.identity.attempt_id;
-  if (!is_own && outcome.request_hash != attempt.identity.request_hash) {
-    return false;
-  }
   Json record = attempt.record;
-  if (is_applied) {
-    add_outcome(record, Json{{"duplicate", !is_own}, {"sequence", outcome.sequence}});
-  } else {
-    add_outcome(record, make_api_error(kInvalidArgument, "{}", describe_status(outcome.status)));
+  if (!add_stored_outcome(record, outcome)) {
+    return false;
   }
   audit_.append_record(audit_.get_store().allocate_number(), std::move(record));
   return true;
