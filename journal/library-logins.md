@@ -23,6 +23,7 @@ These questions were settled by reasoning and tests; the alternatives were not b
 | Is an unanswered order Unknown if its id is restated? | Only if the terms are also equal | Always: other terms prove that it is another order |
 | Does a filter survive a stop before its grant? | Not if another client has had the account | Keep it: a `cancel_orders` from before a failed `log_out` would select the next day's orders |
 | What makes an execution ambiguous? | Another client, by the grant | Any unexplained epoch, as before: a kill, a withdrawal or an abandoned login made orders Unknown |
+| Which field has the run? | The session name, in base 36. Two clients then share one with a probability of 1e-14 | The sequence number, which would hold 64 bits. That was built first: Wireshark reports a value above 2^31 as malformed |
 | A gateway of 0.3.1 takes a numbered login for a resume, and rejects it | Try the other gateways, then stop and name the cause | Fall back to a plain login: the failover would silently take accounts again |
 
 The libraries no longer send `+report_waits`: its heartbeats only decided whether an abandoned login counted.

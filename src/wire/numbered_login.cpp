@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <ranges>
 
 namespace kestrel::soup {
 namespace {
+
+constexpr std::string_view kRunDigits = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
 
 /// Removes a decimal field and its separator from `text`. Returns whether the field is valid.
 bool consume_field(std::string_view& text, auto& value) {
@@ -18,18 +21,21 @@ bool consume_field(std::string_view& text, auto& value) {
 }  // namespace
 
 void encode_numbered_login(const NumberedLogin& login, LoginRequest& request) {
-  request.session_name =
-      pad_text<SessionName>(fmt::format("{}{:09X}", login.is_reconnect ? 'R' : 'T', login.number))
-          .value();
-  request.sequence_number = login.run;
+  std::uint64_t run = login.run;
+  for (char& character : request.session_name | std::views::drop(1) | std::views::reverse) {
+    character = kRunDigits[run % kRunDigits.size()];
+    run /= kRunDigits.size();
+  }
+  request.session_name.front() = login.is_reconnect ? 'R' : 'T';
+  request.sequence_number = login.number;
 }
 
 std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request) {
   const std::string_view name{request.session_name.data(), request.session_name.size()};
-  NumberedLogin login{.run = request.sequence_number, .is_reconnect = name.front() == 'R'};
-  const bool has_number =
-      std::from_chars(name.begin() + 1, name.end(), login.number, 16).ptr == name.end();
-  if (!has_number || (!login.is_reconnect && name.front() != 'T')) {
+  NumberedLogin login{.number = request.sequence_number, .is_reconnect = name.front() == 'R'};
+  const bool has_run =
+      std::from_chars(name.begin() + 1, name.end(), login.run, kRunDigits.size()).ptr == name.end();
+  if (!has_run || (!login.is_reconnect && name.front() != 'T')) {
     return std::nullopt;
   }
   return login;

@@ -11,18 +11,21 @@
 /// The SoupBinTCP extensions by which a client numbers its logins. See docs/protocol.md.
 namespace kestrel::soup {
 
+/// A session name holds a run in nine digits of base 36.
+inline constexpr std::uint64_t kRunLimit = 101'559'956'668'416;
+
 /// Orders the logins of one client.
 struct NumberedLogin {
-  std::uint64_t run = 0;      // Identifies the client object; random and not 0.
-  std::uint64_t number = 0;   // Rises with each login of the run; below 2^36.
+  std::uint64_t run = 0;      // Identifies the client object; random, from 1 to kRunLimit - 1.
+  std::uint64_t number = 0;   // Rises with each login of the run.
   bool is_reconnect = false;  // It takes no account whose last login had another run.
 
   bool operator==(const NumberedLogin&) const = default;
 };
 
-/// Sets the session name and the sequence number of `request`.
+/// Sets the session name and the sequence number of `request`. Sends the run modulo kRunLimit.
 void encode_numbered_login(const NumberedLogin& login, LoginRequest& request);
-/// Returns std::nullopt unless the session name is `T` or `R` and nine hexadecimal digits.
+/// Returns std::nullopt unless the session name is `T` or `R` and nine digits of base 36.
 [[nodiscard]] std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request);
 
 /// An account that a numbered login has taken. Its debug packet precedes Login Accepted.

@@ -21,7 +21,7 @@ RUN = 7
 
 def number_login(kind, number):
     """`kind` is T for a takeover, or R for a reconnect."""
-    return soup.SessionPosition(f"{kind}{number:09X}", RUN)
+    return soup.make_numbered_position(RUN, number, is_reconnect=kind == "R")
 
 
 def receive_grants(session):

@@ -67,15 +67,18 @@ def test_tshark_decodes_every_packet_under_load(start_cluster, tmp_path):
     with capture_traffic(cluster, capture_path):
         report = run_bench("--config", cluster.config_path, *SHORT_LOAD)
         last_sequence = cluster.gateways[0].fetch_metric("stream_applied_sequence")
-    malformed, packet_types, messages, sessions, sequences, *errors = decode_fields(
+    malformed, packet_types, debug_texts, messages, sessions, sequences, *errors = decode_fields(
         cluster, capture_path,
-        ["_ws.malformed", "soupbintcp.packet_type", "soupbintcp.message", "moldudp64.session",
-         "moldudp64.msgseq", "moldudp64.msglen.invalid", "moldudp64.count.invalid"])
+        ["_ws.malformed", "soupbintcp.packet_type", "soupbintcp.text", "soupbintcp.message",
+         "moldudp64.session", "moldudp64.msgseq", "moldudp64.msglen.invalid",
+         "moldudp64.count.invalid"])
     assert malformed == [] and errors == [[], []]
     type_counts = collections.Counter(value.strip("'") for value in packet_types)
     assert set("LAUS") <= type_counts.keys() <= set("LAJUSHROZ+")
-    # Each login requests heartbeats, and each session reports of moves.
-    assert type_counts["+"] == type_counts["L"] + type_counts["A"]
+    # Each session gets a grant for each of its accounts, and requests reports of moves.
+    grant_count = sum(text.startswith("grant=") for text in debug_texts)
+    assert grant_count >= report["account_count"]
+    assert type_counts["+"] - grant_count == debug_texts.count("report_moves") == type_counts["A"]
     assert len(messages) == type_counts["S"] + type_counts["U"]
     assert sum(message.startswith(b"A".hex()) for message in messages) >= report["accepted_count"]
     assert set(sessions) == {"KESTREL000"}

@@ -24,7 +24,7 @@ ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport&
                  "account_count {}", config.account_count);
   if (config_.run == 0) {
     std::random_device device;
-    config_.run = std::uniform_int_distribution<std::uint64_t>{1}(device);
+    config_.run = std::uniform_int_distribution<std::uint64_t>{1, soup::kRunLimit - 1}(device);
   }
   accounts_.reserve(config.account_count);
   for (std::size_t index = 0; index < config.account_count; ++index) {

@@ -51,7 +51,7 @@ class Session:
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
         self._is_login_disabled = False  # By a debug packet of the current connection.
-        self._run = 1 + secrets.randbelow(2**64 - 1)  # Identifies this object's logins.
+        self._run = 1 + secrets.randbelow(soup.RUN_LIMIT - 1)  # Identifies this object's logins.
         self._login_number = 0  # Of the newest login that was not a resume.
         self._session_login_number = 0  # Of the login that started the session of `_position`.
         self._login_grants: dict[int, soup.Grant] = {}  # By account index, for Login Accepted.

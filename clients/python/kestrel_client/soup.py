@@ -1,5 +1,6 @@
 """SoupBinTCP 3.00 framing and login packets, for both directions."""
 
+import string
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -26,6 +27,9 @@ REPORT_WAITS = b"report_waits"  # Requests heartbeats while the login waits.
 EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 GRANT_PREFIX = b"grant="
 LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
+
+_RUN_DIGITS = string.digits + string.ascii_uppercase
+RUN_LIMIT = 36**9  # A session name holds a run in nine of those digits.
 
 
 class Packet(NamedTuple):
@@ -59,7 +63,10 @@ def make_numbered_position(run: int, number: int, is_reconnect: bool) -> Session
 
     A reconnect takes no account whose last login had another `run`.
     """
-    return SessionPosition(f"{'R' if is_reconnect else 'T'}{number:09X}", run)
+    if not 0 < run < RUN_LIMIT:
+        raise ValueError(f"run {run} is not from 1 to {RUN_LIMIT - 1}")
+    digits = "".join(_RUN_DIGITS[run // 36**exponent % 36] for exponent in reversed(range(9)))
+    return SessionPosition(("R" if is_reconnect else "T") + digits, number)
 
 
 def encode_grant(grant: Grant) -> bytes:

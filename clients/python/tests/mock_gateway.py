@@ -37,30 +37,31 @@ class MockExchange:
         self.drops_output = False  # Until the next login.
         self.answers_queries = True
         self.supports_numbered_logins = True
-        self.login_names = []  # Of every Login Request.
-        self.last_logins = {}  # (run, session name, prior epoch), by account index.
+        self.login_names = []  # Such as "T1" or "R2", or the session name of a resume.
+        self.last_logins = {}  # (run, number, prior epoch), by account index.
 
     def add_foreign_login(self, account_indexes=range(ACCOUNT_COUNT)):
         """Give accounts to another client, with no report to the current session."""
         with self.lock:
             self.session_count += 1  # It is also the epoch.
-            self.last_logins.update(dict.fromkeys(account_indexes, (0, "", 0)))
+            self.last_logins.update(dict.fromkeys(account_indexes, (0, 0, 0)))
 
-    def grant_accounts(self, session_name, run):
+    def grant_accounts(self, session_name, number):
         """Apply the sequencer's rule, and return the grant packets."""
-        packets = b""
+        packets, run = b"", int(session_name[1:], 36)
         for index in range(ACCOUNT_COUNT):
-            last_run, last_name, prior_epoch = self.last_logins.get(index, (run, "", 0))
-            if last_name[1:] > session_name[1:] if last_run == run else session_name[0] == "R":
+            last_run, last_number, prior_epoch = self.last_logins.get(index, (run, 0, 0))
+            if last_number > number if last_run == run else session_name[0] == "R":
                 continue
             prior_epoch = prior_epoch if last_run == run else self.session_count
-            self.last_logins[index] = run, session_name, prior_epoch
+            self.last_logins[index] = run, number, prior_epoch
             packets += soup.encode_grant(soup.Grant(index, self.session_count + 1, prior_epoch))
         return packets
 
     def log_in(self, connection, login):
         session_name, sequence_number = login.position
-        self.login_names.append(session_name)
+        self.login_names.append(session_name if session_name.isdigit()
+                                else f"{session_name[0]}{sequence_number}")
         is_numbered = self.supports_numbered_logins and session_name[0] in "TR"
         if login.password != PASSWORD or not (is_numbered
                                               or session_name == str(self.session_count)):
@@ -68,7 +69,7 @@ class MockExchange:
             connection.sendall(soup.encode_packet(soup.LOGIN_REJECTED, reason))
             return
         if is_numbered:
-            grant_packets = self.grant_accounts(session_name, run=sequence_number)
+            grant_packets = self.grant_accounts(session_name, number=sequence_number)
             connection.sendall(grant_packets or soup.encode_packet(soup.END_OF_SESSION))
             if not grant_packets:
                 return

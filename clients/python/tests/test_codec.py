@@ -68,3 +68,8 @@ def test_grant_is_decimal_and_may_have_further_fields():
 def test_malformed_grant_is_refused(fields):
     with pytest.raises(DecodeError, match="grant"):
         soup.decode_grant(b"grant=" + fields)
+
+
+def test_numbered_login_has_its_run_in_the_session_name():
+    assert soup.make_numbered_position(46, 1, is_reconnect=False) == ("T00000001A", 1)
+    assert soup.make_numbered_position(36**9 - 1, 2, is_reconnect=True) == ("RZZZZZZZZZ", 2)

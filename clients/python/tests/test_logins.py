@@ -48,8 +48,7 @@ def test_takes_over_only_at_the_start_and_on_request(closed_address, addresses, 
         client.wait_for_event(AccountReady)
         client.move_to_gateway(0)
         client.wait_for_event(AccountReady)
-    assert [name for name in exchange.login_names if not name.isdigit()] == [
-        "T000000002", "R000000003", "T000000005"]
+    assert [name for name in exchange.login_names if not name.isdigit()] == ["T2", "R3", "T5"]
 
 
 def test_stops_when_another_login_takes_accounts(client, addresses, exchange):
@@ -92,7 +91,7 @@ def test_abandoned_login_does_not_end_a_later_session(addresses, exchange):
             [paused_gateway.address, addresses[0]], "USER", PASSWORD,
             config=SessionConfig(silence_timeout=30)) as client:
         paused_gateway.start_serving()
-        poll_until(client, lambda: "T000000001" in exchange.login_names)
+        poll_until(client, lambda: "T1" in exchange.login_names)
         assert open_order(client) == 1
         assert exchange.session_count == 1
 
@@ -113,7 +112,7 @@ def test_session_that_is_older_than_an_abandoned_login_reconnects_once(
         client.wait_for_event(AccountReady)
         end_session()
         client.wait_for_event(AccountReady)
-        assert exchange.login_names == ["T000000001", "1", "R000000003"]
+        assert exchange.login_names == ["T1", "1", "R3"]
         end_session()
         assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED
 

@@ -57,8 +57,8 @@ class Session:
         self._buffer.clear()
         name, numbering = self.name, self._numbering
         if numbering.run != 0 and not name:
-            name = f"{'R' if numbering.is_reconnect else 'T'}{numbering.number:09X}"
-            sequence = numbering.run
+            name = f"{'R' if numbering.is_reconnect else 'T'}{numbering.run:09}"  # Base 36.
+            sequence = numbering.number
         self._socket.sendall(
             encode_login(self._login.username, self._login.password, name, sequence))
 

@@ -71,7 +71,7 @@ class Workload:
 
     def run_sessions(self, logins: list[Login], seed: float, stop_event: threading.Event) -> None:
         generator = random.Random(seed)
-        runs = [generator.randrange(1, 2**63) for _ in range(2)]
+        runs = [generator.randrange(1, 10**9) for _ in range(2)]
         numbers = itertools.count(1)
         with ThreadPoolExecutor(16) as executor:
             futures = []

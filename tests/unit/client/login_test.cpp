@@ -7,8 +7,10 @@ using enum soup::PacketType;
 
 class LoginTest : public ClientSessionFixture {
  protected:
-  [[nodiscard]] std::string_view get_login_name() const {
-    return trim_text(transport_.login.value().session_name);
+  /// Returns the kind and the number of the current login.
+  [[nodiscard]] std::string get_login_name() const {
+    const soup::NumberedLogin login = transport_.get_numbered_login().value();
+    return fmt::format("{}{}", login.is_reconnect ? 'R' : 'T', login.number);
   }
 
   /// Abandons a numbered login at each other gateway, and then resumes the first session.
@@ -26,23 +28,23 @@ class LoginTest : public ClientSessionFixture {
 TEST_F(LoginTest, TakesOverOnlyAtTheStartAndOnRequestUntilALoginIsAccepted) {
   advance_time(0s);
   const std::uint64_t run = transport_.get_numbered_login().value().run;
-  EXPECT_EQ(get_login_name(), "T000000001");
+  EXPECT_EQ(get_login_name(), "T1");
   drop_connection();
-  EXPECT_EQ(get_login_name(), "T000000002");
+  EXPECT_EQ(get_login_name(), "T2");
   complete_login();
   advance_time(kConfig.silence_timeout);
-  EXPECT_EQ(get_login_name(), "R000000003");
+  EXPECT_EQ(get_login_name(), "R3");
   complete_login();
   session_.return_to_gateway(0);
   advance_time(0s);
-  EXPECT_EQ(get_login_name(), "R000000004");
+  EXPECT_EQ(get_login_name(), "R4");
   session_.move_to_gateway(1);
   advance_time(0s);
   drop_connection();
-  EXPECT_EQ(get_login_name(), "T000000006");
+  EXPECT_EQ(get_login_name(), "T6");
   accept_login();
   drop_connection();
-  EXPECT_EQ(get_login_name(), "R000000007");
+  EXPECT_EQ(get_login_name(), "R7");
   EXPECT_EQ(transport_.get_numbered_login().value().run, run);
 }
 
@@ -63,7 +65,7 @@ TEST_F(LoginTest, AnswerToAnEarlierLoginDoesNotEndARequestedTakeover) {
   session_.move_to_gateway(0);
   receive_login_answer();
   advance_time(0s);
-  EXPECT_EQ(get_login_name(), "T000000003");
+  EXPECT_EQ(get_login_name(), "T3");
 }
 
 TEST_F(LoginTest, EndOfAnEarlierSessionDoesNotEndARequestedTakeover) {
@@ -71,7 +73,7 @@ TEST_F(LoginTest, EndOfAnEarlierSessionDoesNotEndARequestedTakeover) {
   session_.move_to_gateway(1);
   receive_packet(kEndOfSession);
   EXPECT_EQ(session_.get_stop_reason(), std::nullopt);
-  EXPECT_EQ(get_login_name(), "T000000002");
+  EXPECT_EQ(get_login_name(), "T2");
 }
 
 TEST_F(LoginTest, GrantIsKnownAtLoginAccepted) {
@@ -95,9 +97,9 @@ TEST_F(LoginTest, HeartbeatsExtendTheLoginTimeout) {
     advance_time(interval);
     receive_packet(kServerHeartbeat);
   }
-  EXPECT_EQ(get_login_name(), "T000000001");
+  EXPECT_EQ(get_login_name(), "T1");
   advance_time(kConfig.silence_timeout);
-  EXPECT_EQ(get_login_name(), "T000000002");
+  EXPECT_EQ(get_login_name(), "T2");
 }
 
 TEST_F(LoginTest, GrantOfAnAbandonedLoginDoesNotCount) {
@@ -127,7 +129,7 @@ TEST_F(LoginTest, SessionThatIsOlderThanAnAbandonedLoginReconnectsOnceAfterItsEn
   resume_after_abandoned_logins();
   receive_packet(kEndOfSession);
   ASSERT_EQ(session_.get_stop_reason(), std::nullopt);
-  EXPECT_EQ(get_login_name(), "R000000004");
+  EXPECT_EQ(get_login_name(), "R4");
   receive_packet(kEndOfSession);
   EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
 }
@@ -141,7 +143,7 @@ TEST_F(LoginTest, SessionThatIsOlderThanAnAbandonedLoginReconnectsAfterAStaleEpo
                                   .reason = RejectReason::kStaleEpoch});
     advance_time(0s);
     ASSERT_EQ(session_.get_stop_reason(), std::nullopt);
-    EXPECT_EQ(get_login_name(), "R000000004");
+    EXPECT_EQ(get_login_name(), "R4");
   }
 }
 

@@ -5,14 +5,15 @@
 namespace kestrel::soup {
 namespace {
 
-TEST(NumberedLoginTest, SessionNameHasTheKindAndTheNumber) {
+TEST(NumberedLoginTest, SessionNameHasTheKindAndTheRun) {
   const std::pair<NumberedLogin, std::string_view> test_cases[] = {
-      {{.run = 1, .number = 0x1A}, "T00000001A"},
-      {{.run = UINT64_MAX, .number = 0xF'FFFF'FFFF, .is_reconnect = true}, "RFFFFFFFFF"}};
+      {{.run = 46, .number = 1}, "T00000001A"},
+      {{.run = kRunLimit - 1, .number = 2, .is_reconnect = true}, "RZZZZZZZZZ"}};
   for (const auto& [login, expected_name] : test_cases) {
     LoginRequest request;
     encode_numbered_login(login, request);
     EXPECT_EQ(trim_text(request.session_name), expected_name);
+    EXPECT_EQ(request.sequence_number, login.number);
     ByteBuffer packet;
     append_login_request(packet, request);
     EXPECT_EQ(decode_numbered_login(*decode_login_request(Bytes{packet}.subspan(kHeaderSize))),
@@ -22,7 +23,7 @@ TEST(NumberedLoginTest, SessionNameHasTheKindAndTheNumber) {
 
 TEST(NumberedLoginTest, OtherSessionNamesAreNotNumbered) {
   for (const std::string_view name :
-       {"", "IFEPOCH", "PROBE", "A000000001", "T00000001", "T00000000G", "R-00000001"}) {
+       {"", "IFEPOCH", "PROBE", "A000000001", "T00000001", "T00000000_", "R-00000001"}) {
     EXPECT_EQ(decode_numbered_login({.session_name = *pad_text<SessionName>(name)}), std::nullopt)
         << name;
   }
