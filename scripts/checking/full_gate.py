@@ -15,8 +15,13 @@ def make_ctest_command(directory: str) -> list[str]:
             "--no-tests=error"]
 
 
-# The stages with real processes and timeouts run one at a time. The background stages get the CPU
-# time that those leave, and after the build at most two run at a time, which bounds the memory.
+def list_small_host_predecessors(name: str) -> list[str]:
+    """A small host runs one stage with timeouts at a time, so that none delays another's nodes."""
+    return [name] if CPU_COUNT < 16 else []
+
+
+# The background stages get the CPU time that the others leave. The ASan build is first among them,
+# because its slowest test takes minutes on one CPU.
 STAGES = [
     Stage("build", ["scripts/build", "all"]),
     Stage("lint", ["scripts/lint"], is_background=True),
@@ -24,18 +29,18 @@ STAGES = [
     Stage("unit", make_ctest_command("build/release"), prerequisites=["build"]),
     Stage("cluster", make_pytest_command(WORKER_COUNT, "tests/cluster"),
           prerequisites=["build"], predecessors=["unit"]),
-    Stage("python", make_pytest_command(WORKER_COUNT, "clients/python"),
-          prerequisites=["build"], predecessors=["cluster"]),
+    Stage("python", make_pytest_command(WORKER_COUNT, "clients/python"), predecessors=["cluster"]),
     # No workers: these tests share one recorded run.
-    Stage("audit", make_pytest_command(0, "tests/audit"),
-          prerequisites=["build"], predecessors=["python"]),
+    Stage("audit", make_pytest_command(0, "tests/audit"), prerequisites=["build"],
+          predecessors=["unit", *list_small_host_predecessors("python")]),
     Stage("asan-build", ["scripts/build", "--preset", "asan", "tests/unit/all"],
-          predecessors=["build", "models"], is_background=True),
-    Stage("asan", make_ctest_command("build/asan/tests/unit"),
-          prerequisites=["asan-build"], predecessors=["audit"]),
-    Stage("tidy", ["scripts/check-tidy"], prerequisites=["build"], is_background=True),
+          predecessors=["build"], is_background=True),
+    Stage("asan", make_ctest_command("build/asan/tests/unit"), prerequisites=["asan-build"],
+          predecessors=["unit", *list_small_host_predecessors("audit")]),
+    Stage("tidy", ["scripts/check-tidy"],
+          prerequisites=["build"], predecessors=["asan-build"], is_background=True),
     Stage("mutants", ["scripts/check-mutants"],
-          prerequisites=["build"], predecessors=["unit", "tidy"], is_background=True),
+          prerequisites=["build"], predecessors=["asan-build"], is_background=True),
 ]
 
 if __name__ == "__main__":
