@@ -6,7 +6,7 @@ import sqlite3
 
 import pytest
 
-from support.fix import (Adapter, log_on, make_order, make_status_request, roll_day,
+from support.fix import (Adapter, RawConnection, log_on, make_order, make_status_request, roll_day,
                          wait_for_next_second)
 from support.risk_desk import RiskDesk
 from support.session import open_session
@@ -64,6 +64,17 @@ def test_conversion_of_version_5_keeps_the_delivery_state(fix_adapter):
         ).fetchall() == [(3, 0), (5, 0), (8, 0), (3, 1), (3, 0)]
         assert database.execute(
             "SELECT username, queue FROM deferred_messages").fetchall() == [("U00003", 2)] * 2
+
+
+@pytest.mark.parametrize("login, expected_ids", [
+    (1, ["undelivered0", "undelivered1", "undelivered2"]), (2, ["a", "b"]), (3, ["a", "b"])])
+def test_reset_repeats_the_undelivered_reports_of_version_5(fix_adapter, login, expected_ids):
+    restart_with_pending_requests(fix_adapter, commit="1d88627")
+    connection = RawConnection(fix_adapter, login=login).send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")
+    for client_order_id in expected_ids:
+        connection.expect_message(ClOrdID=client_order_id, LeavesQty=0, PossResend="Y")
+    connection.wait_until_recovered()
 
 
 def test_requests_in_flight_of_version_5_are_each_answered(fix_adapter):
