@@ -1,6 +1,8 @@
 # K11: a gateway approved orders while it lacked events
 
-Status: partly fixed; the remainder cannot be fixed.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: partly fixed; the remainder cannot be fixed.
 
 Found by: the project's records.
 

@@ -1,6 +1,8 @@
 # K16: a kill could apply twice after its id had expired
 
-Status: partly fixed
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: partly fixed
 
 Found by: a model tester.
 

@@ -1,6 +1,8 @@
 # K18: Timestamps stand still after every clock of a group was ahead
 
-Status: open; no fix is possible while timestamps never decrease.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: not fixed; no fix is possible while timestamps never decrease.
 
 Found by: a model, from the project's records; a model tester reproduced it.
 

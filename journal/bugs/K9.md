@@ -1,6 +1,8 @@
 # K9: an order executed long after its 1 s deadline
 
-Status: open; no fix is possible.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: not fixed; no fix is possible.
 
 Found by: the project's records.
 

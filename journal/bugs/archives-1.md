@@ -1,6 +1,8 @@
 # archives-1: after retention, a new generation listed no voided execution
 
-Status: partly fixed (also totals-2). It remains if a trimmed or corrupt event follows an engine's last readable trade,
+Status: closed, only with data of an earlier release; see CHANGELOG.md.
+
+Result: partly fixed (also totals-2). It remains if a trimmed or corrupt event follows an engine's last readable trade,
 and either 0.1.0 began the generation, or 22a83c2 did and the engine's logs start after the surviving state. The upgrade
 from 0.1.0 restarts the count of messages separately at each end. The command says that it cannot list them.
 

@@ -1,6 +1,8 @@
 # arrivals-4: Login, Cancel and Logout lost the cancel if a later login had the account
 
-Status: partly fixed. The cancel of a client that leaves has no effect if a later login's fence reaches the engine
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: partly fixed. The cancel of a client that leaves has no effect if a later login's fence reaches the engine
 first. Without a fault, that takes a login at another gateway within the first one's takeover. The later session's
 restatement shows the order. After a Logout, a debug packet says so.
 

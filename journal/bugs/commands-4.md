@@ -1,6 +1,8 @@
 # commands-4: an import split an unquoted amount in a row that omitted its empty cells
 
-Status: partly fixed. A row that mixes both styles can still be misread.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: partly fixed. A row that mixes both styles can still be misread.
 
 Found by: a model tester.
 

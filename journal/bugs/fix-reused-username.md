@@ -1,6 +1,8 @@
 # fix-reused-username: another account's execution was reported as a Trade of a FIX order
 
-Status: partly fixed: from a login's first logon after the upgrade. An earlier release stored no account id to compare.
+Status: closed, only with data of an earlier release; see CHANGELOG.md.
+
+Result: partly fixed: from a login's first logon after the upgrade. An earlier release stored no account id to compare.
 
 Found by: a model tester's lead, which a developer reproduced.
 

@@ -1,6 +1,8 @@
 # initiators-8: the market open closes a busy session that was resumed long before
 
-Status: open; no fix keeps the promise that no resend enters the new day. 22a83c2 has it too.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: not fixed; no fix keeps the promise that no resend enters the new day. 22a83c2 has it too.
 
 Found by: a model tester.
 

@@ -1,6 +1,8 @@
 # monotonic-step: a backup's clock jump expires the orders in flight when it later leads
 
-Status: partly fixed; the remainder cannot be fixed.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: partly fixed; the remainder cannot be fixed.
 
 Found by: the simulator, in 1 of 10,000 seeds at b93ac88 (seed 1211, `liveness`).
 

@@ -1,6 +1,8 @@
 # operator-9: a restore repeated the sequences and match numbers of an earlier generation
 
-Status: partly fixed.
+Status: closed, an inherent limit; see docs/guarantees.md.
+
+Result: partly fixed.
 
 Found by: a model tester.
 

@@ -1,6 +1,8 @@
 # replication-9: A marker older than its data directory erased acked orders
 
-Status: partly fixed. A marker that a release before 0.2.0 made obsolete is not recognized.
+Status: closed, only with data of an earlier release; see CHANGELOG.md.
+
+Result: partly fixed. A marker that a release before 0.2.0 made obsolete is not recognized.
 
 Found by: a model tester.
 

@@ -1,6 +1,8 @@
 # stream-9: after a new generation with retention, every cursor recovery gave HistoryUnavailable
 
-Status: partly fixed. It remains only for a generation that an earlier release began.
+Status: closed, only with data of an earlier release; see CHANGELOG.md.
+
+Result: partly fixed. It remains only for a generation that an earlier release began.
 
 Found by: a model tester of the stream.
 

@@ -1,6 +1,8 @@
 # tokens-4: after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 
-Status: open
+Status: closed, only with data of an earlier release; see CHANGELOG.md.
+
+Result: not fixed
 
 Found by: a model tester.
 

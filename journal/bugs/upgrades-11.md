@@ -1,6 +1,8 @@
 # upgrades-11: after the upgrade, the repeat of an applied import could exit with 1
 
-Status: partly fixed. An upgrade step avoids it.
+Status: closed, only with data of an earlier release; see CHANGELOG.md.
+
+Result: partly fixed. An upgrade step avoids it.
 
 Found by: a model tester of the operator's tools.
 
