@@ -12,7 +12,7 @@ Cause: The recovery's reports must follow the repeated ones, so the recovery wai
 Fix: If a request waits, the recovery runs at once, and new reports join the stored queue of the repeated ones. Extending
 the deadline instead would have delayed cancels for as long as the client reads.
 
-Test: `test_order_survives_a_slow_read_of_repeated_reports` and `test_requests_take_effect_before_repeated_reports_are_read`
+Test: `OrderSurvivesASlowReadOfRepeatedReports` and `test_requests_take_effect_before_repeated_reports_are_read`
 fail without the fix.
 
 Cost: One more row for each report until the repetition ends. If the connection ends first, the next logon gets them.

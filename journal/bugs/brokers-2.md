@@ -1,6 +1,6 @@
 # brokers-2: the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 
-Status: fixed. See [resends-2](resends-2.md) for reports that the adapter takes for delivered.
+Status: fixed. [resends-2](resends-2.md) has since replaced the tracking of TCP acknowledgments.
 
 Found by: a model tester.
 
@@ -15,7 +15,7 @@ not acknowledged, and stores its MsgSeqNum at a close and during a backlog. A re
 repeats the reports from there, with PossResend. The number is a row of `deferred_messages`, so the schema is unchanged.
 
 Test: `test_reset_repeats_the_reports_that_were_not_delivered`, `test_undelivered_reports_outlast_a_logon_without_a_resend`
-and `test_reset_repeats_the_answers_that_followed_the_close` fail without the fix.
+and `test_next_logon_gets_the_answers_that_followed_the_close` fail without the fix.
 
 Cost: A report whose acknowledgment was lost or late comes again after a reset, with PossResend and the same ExecID. A stop
 waits for up to 30 s for a slow reader, and 2 s for one that reads nothing. A round makes one more system call for each

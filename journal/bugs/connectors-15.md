@@ -10,6 +10,6 @@ Cause: The hold counted from the connect.
 
 Fix: It counts from the authentication.
 
-Test: `test_hold_starts_at_the_logon`. It fails on 22a83c2.
+Test: `HoldStartsAtTheLogon`. It fails on 22a83c2.
 
 Cost: None known.

@@ -13,7 +13,7 @@ Fix: One statement copies the stored text, and each report is parsed when it is 
 Logons, the others wait for the next. The same script's worst latency is now 0.8 to 1.2 s, and 0.5 s without a reset, on an
 overloaded host.
 
-Test: `QueuingUndeliveredReportsParsesNone` fails without the fix. `UndeliveredReportsPrecedeTheUnconfirmedOnes` covers the
+Test: `ResetParsesNoUnacknowledgedReport` fails without the fix. `ResetPutsUnacknowledgedReportsBeforeTheQueuedOnes` covers the
 copy. Only the tester's script covers the limit per round.
 
 Cost: The copy for one login is still one step, proportional to its undelivered reports. A row of `deferred_messages` without

@@ -12,6 +12,6 @@ Cause: As in [backlogs-3](backlogs-3.md), the recovery waited for the reader. Th
 Fix: A waiting request also unblocks a recovery that waits for a resend or for full output. The time for which only the
 reader delays a recovery no longer counts toward the 5 s.
 
-Test: `test_order_enters_before_missed_trades_are_read` fails without the fix.
+Test: `MissedTradesTest` fails without the fix.
 
 Cost: As in backlogs-3: one more row for each report until the client has caught up.

@@ -13,7 +13,7 @@ resend then replaced that Reject, like any other, with a GapFill.
 Fix: The limit of 120 s grows by the time since the connection's socket was last seen empty before the message. Rejects
 are resent.
 
-Test: `test_pause_of_the_adapter_does_not_count_as_clock_skew` and `test_reject_is_resent` fail without the fix.
+Test: `OwnPauseIsNotTakenForClockSkew` and `test_reject_is_resent` fail without the fix.
 
 Cost: An order of a client that is still connected is entered after a pause of any length. That included a pause
 across a day roll, until the fix of tokens-2.md.

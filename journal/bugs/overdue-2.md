@@ -10,6 +10,6 @@ Cause: The answers joined the stored queue behind the Trades, and only the outpu
 
 Fix: Requests also pause once 8 MiB of answers have joined that queue, until it is empty.
 
-Test: `test_requests_pause_while_their_answers_queue_behind_missed_trades` fails without the fix.
+Test: `RequestsPauseWhileTheirAnswersQueueBehindMissedTrades` fails without the fix.
 
 Cost: A cancel behind 8 MiB of unread answers waits for the reader, as it does behind a full output buffer.

@@ -12,6 +12,6 @@ Cause: The fix of links-4 repeated those reports, but left them in the message s
 Fix: The transaction that queues them for the next logon also overwrites their stored messages, so a resend has a
 GapFill for them.
 
-Test: `test_resend_omits_the_reports_behind_a_refused_logon` fails without the fix.
+Test: `test_no_report_follows_a_refused_logon`. Since the fix of [links-4](links-4.md), there is no such report to overwrite.
 
 Cost: None.

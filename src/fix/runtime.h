@@ -17,12 +17,14 @@ class GatewaySocket : public ClientTransport {
   [[nodiscard]] virtual pollfd get_poll_entry(bool has_output) const = 0;
 };
 
-/// The adapter's only access to clocks and gateways, so that the simulator can replace both.
+/// The adapter's only access to clocks, gateways and randomness, which the simulator replaces.
 class Runtime {
  public:
   virtual ~Runtime() = default;
 
   [[nodiscard]] virtual ClockReading read_clocks() = 0;
+  /// Returns ClientSessionConfig::run for a new session.
+  [[nodiscard]] virtual std::uint64_t draw_run() = 0;
   [[nodiscard]] virtual std::size_t get_gateway_count() const = 0;
   [[nodiscard]] virtual std::unique_ptr<GatewaySocket> create_gateway_socket() = 0;
 };

@@ -21,6 +21,7 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
                .password = credentials.password,
                .gateway_count = context.runtime.get_gateway_count(),
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
+               .run = context.runtime.draw_run(),
                .client_token = context.client_token ^ std::hash<std::string>{}(get_username())},
               *this,
               tracker_,

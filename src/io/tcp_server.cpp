@@ -171,7 +171,8 @@ void TcpServer::accept_connections(ConnectionHandler& handler, ClockReading now)
 Result<ConnectionId> TcpServer::add_connection(FileDescriptor socket) {
   if (free_ids_.empty()) {
     if (connection_count_.get_value() >= max_connection_count_) {
-      return make_error("{} are open, the most that RLIMIT_NOFILE allows", max_connection_count_);
+      return make_error("{} are open, the most that {} allows", max_connection_count_,
+                        limit_source_);
     }
     free_ids_.push_back(static_cast<ConnectionId>(connections_.size()));
     connections_.emplace_back();

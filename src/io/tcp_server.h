@@ -32,6 +32,9 @@ class TcpServer final : public ConnectionTransport {
 
   ~TcpServer() override;
 
+  /// Names what determines `max_connection_count`, for the log.
+  void set_limit_source(const char* name) { limit_source_ = name; }
+
   /// Moves the writes to a thread on `cpu`. Call it before the first connection.
   [[nodiscard]] Result<> start_egress_thread(int cpu);
   [[nodiscard]] bool has_egress_thread() const { return egress_ != nullptr; }
@@ -89,6 +92,7 @@ class TcpServer final : public ConnectionTransport {
   Epoll epoll_;
   std::unique_ptr<TcpEgress> egress_;
   std::size_t max_connection_count_;
+  const char* limit_source_ = "RLIMIT_NOFILE";
   std::vector<Connection> connections_;  // Indexed by ConnectionId.
   std::vector<ConnectionId> free_ids_;
   std::set<std::pair<MonotonicTime, ConnectionId>> linger_deadlines_;

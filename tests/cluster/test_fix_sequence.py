@@ -12,11 +12,11 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
-                         make_mass_cancel, make_order, make_status_request, sell_single_shares)
+from support.fix import (RawConnection, log_on, log_on_with_reset, make_cancel, make_mass_cancel,
+                         make_order, make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import sleep_until, wait_until
+from support.waiting import wait_until
 
 
 def open_gap(connection, size=1):
@@ -266,70 +266,6 @@ def test_repeated_reports_wait_for_the_reader_and_keep_their_order(fix_adapter):
     expect_all_trades(log_on_with_reset(fix_adapter), trade_count)
 
 
-def test_order_survives_a_slow_read_of_repeated_reports(fix_adapter):
-    for account_id in (1, 2):
-        RiskDesk(fix_adapter.cluster).apply_action("account deposit", account_id, 9_000_000)
-    connection = log_on_with_repeated_trades(fix_adapter, 80_000)
-    connection.send_message(make_order("b"))
-    connection.send_message(make_cancel("c", "b"))
-    start_time = time.monotonic()
-    while (report := connection.receive_message())["ClOrdID"] == "a":
-        sleep_until(start_time + int(report["CumQty"]) / 5000)  # Longer than a request may wait.
-    assert (report["ExecType"], report.get("Text")) == ("0", None)
-
-
-@pytest.mark.parametrize("has_resend", [False, True])
-@pytest.mark.parametrize("idle_seconds", [0, 6])  # Below and above kHoldTimeout.
-def test_order_enters_before_missed_trades_are_read(fix_adapter, has_resend, idle_seconds):
-    def fetch_open_order_count():
-        return max(fix_adapter.cluster.fetch_metrics("engine-0", "engine_open_orders"))
-
-    trade_count = 8000
-    seller = open_session(fix_adapter.cluster, 2)
-    connection = log_on(fix_adapter)
-    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
-    connection.enter_order("a", OrderQty=trade_count, SecondaryClOrdID="x" * 3000)
-    received_count = 3000 if has_resend else 0
-    sell_single_shares(seller, received_count)
-    expect_all_trades(connection, received_count)
-    connection.log_out()
-    sell_single_shares(seller, trade_count - received_count)
-    wait_until(lambda: fetch_open_order_count() == 0)
-    connection = log_on(fix_adapter, connection.next_number)
-    connection.send_message(
-        dict(MsgType=2, BeginSeqNo=3, EndSeqNo=received_count + 2) if has_resend
-        else dict(MsgType=0))
-    time.sleep(idle_seconds)
-    connection.socket.sendall(b"".join(
-        map(connection.encode_message, [make_order("b"), make_cancel("c", "a")])))
-    time.sleep(6 - idle_seconds)
-    quantities = set()
-    while (message := connection.receive_message()).get("ClOrdID") != "b":
-        if message.get("ExecType") == "F":
-            assert "PossResend" not in message
-            quantities.add(int(message["CumQty"]))
-    assert (message["ExecType"], message.get("Text")) == ("0", None)
-    assert quantities == set(range(1, trade_count + 1))
-
-
-def test_requests_pause_while_their_answers_queue_behind_missed_trades(fix_adapter):
-    trade_count, request_count = 6000, 8000
-    connection = log_on(fix_adapter)
-    # Each report echoes the reference, so that they exceed the socket's and the adapter's buffers.
-    connection.enter_order("a", OrderQty=trade_count + 1, SecondaryClOrdID="x" * 3000)
-    connection.log_out()
-    sell_single_shares(open_session(fix_adapter.cluster, 2), trade_count)
-    connection = log_on(fix_adapter, connection.next_number)
-    connection.socket.sendall(b"".join(
-        connection.encode_message(make_status_request("a")) for _ in range(request_count)))
-    wait_until(lambda: fix_adapter.fetch_metric("fix_requests_total") > 1000)
-    time.sleep(3)  # The duration of the fault: the client reads nothing.
-    assert fix_adapter.fetch_metric("fix_requests_total") < request_count
-    expect_all_trades(connection, trade_count)
-    for _ in range(request_count):
-        connection.expect_message(ExecType="I", CumQty=trade_count)
-
-
 @pytest.mark.parametrize("has_second_reset", [False, True])
 def test_requests_take_effect_before_repeated_reports_are_read(fix_adapter, has_second_reset):
     def fetch_open_order_count():
@@ -370,16 +306,6 @@ def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):
     connection.wait_until_recovered()
     connection.log_out()
     log_on_with_reset(fix_adapter).wait_until_recovered()
-
-
-def test_pause_of_the_adapter_does_not_count_as_clock_skew(fix_adapter):
-    connection = log_on(fix_adapter)
-    connection.enter_order("a")
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    connection.send_message(dict(SendingTime=format_time(-118)) | make_cancel("b", "a"))
-    time.sleep(4)  # The message is then older than the limit of 120 s.
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    connection.expect_message(ExecType=4, ClOrdID="b")
 
 
 def test_reject_is_resent(fix_adapter):

@@ -67,17 +67,6 @@ def test_one_of_two_simultaneous_logons_keeps_its_session(fix_adapter):
         connection.enter_order("a")
 
 
-def test_hold_starts_at_the_logon(fix_adapter):
-    connection = RawConnection(fix_adapter)
-    time.sleep(5.2)  # Over the hold's 5 s.
-    connection.send_logon().send_message(make_order("a"))
-    # On a slow host, the sleep may also exceed the logon timeout.
-    if connection.receive_message() is None:
-        fix_adapter.wait_for_log_message("within 8 s")
-    else:
-        connection.expect_message(ExecType=0)
-
-
 def test_invalid_reset_within_a_session_keeps_the_stored_messages(fix_adapter):
     connection = log_on(fix_adapter)
     number = connection.enter_order("a")["MsgSeqNum"]
@@ -174,18 +163,6 @@ def test_heartbeats_continue_while_a_request_is_held(fix_adapter):
     connection.send_message(dict(MsgType=1, TestReqID="last"))
     while (test_id := connection.receive_message().get("TestReqID")) != "last":
         assert test_id != "held", "the TestRequest was answered twice"
-
-
-def test_own_pause_is_not_taken_for_the_clients_silence(fix_adapter):
-    connection = RawConnection(fix_adapter).send_logon(HeartBtInt=1)
-    connection.expect_message(MsgType="A")
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    time.sleep(4)
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    assert connection.receive_message() is not None
-    connection.send_message(dict(MsgType=1, TestReqID="alive"))
-    while connection.receive_message().get("TestReqID") != "alive":
-        pass
 
 
 def test_long_resend_is_complete_and_precedes_new_messages(fix_adapter):
@@ -356,6 +333,13 @@ def test_signal_stops_the_adapter_once_its_cancels_have_taken_effect(fix_adapter
     fix_adapter.cluster.start_nodes()
     assert fix_adapter.process.wait(TIMEOUT_SECONDS) == 0
     assert open_session(fix_adapter.cluster).restated_orders == {}
+
+
+def test_connection_limit_is_logged_as_the_adapters_own(fix_adapter):
+    with contextlib.ExitStack() as stack:
+        for _ in range(401):
+            stack.enter_context(RawConnection(fix_adapter).socket)
+        fix_adapter.wait_for_log_message("400 are open, the most that kestrel-fix allows")
 
 
 def test_default_address_is_loopback(fix_adapter):

@@ -1,8 +1,9 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
-list(FILTER sources EXCLUDE REGEX "/(main|simulation_test)\\.cpp$")
+list(FILTER sources EXCLUDE REGEX "/(main|[a-z_]*_test)\\.cpp$")
 add_library(kestrel_simulation STATIC ${sources})
 target_link_libraries(kestrel_simulation PUBLIC kestrel_accounts kestrel_client kestrel_engine
-                      kestrel_gateway kestrel_checker kestrel_sequencer kestrel_test_support)
+                      kestrel_fix kestrel_gateway kestrel_checker kestrel_sequencer
+                      kestrel_test_support)
 
 add_executable(kestrel_simulator main.cpp)
 target_link_libraries(kestrel_simulator PRIVATE kestrel_simulation CLI11::CLI11)
@@ -10,3 +11,7 @@ target_link_libraries(kestrel_simulator PRIVATE kestrel_simulation CLI11::CLI11)
 add_executable(simulation_test simulation_test.cpp)
 target_link_libraries(simulation_test PRIVATE kestrel_simulation GTest::gmock_main)
 add_test(NAME simulation_test COMMAND simulation_test --gtest_brief=1)
+
+add_executable(fix_simulation_test fix_session_test.cpp fix_simulation_test.cpp)
+target_link_libraries(fix_simulation_test PRIVATE kestrel_simulation GTest::gmock_main)
+add_test(NAME fix_simulation_test COMMAND fix_simulation_test --gtest_brief=1)

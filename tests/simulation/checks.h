@@ -20,12 +20,15 @@ enum class Check : std::uint8_t {
   kLogin,     // Which login gets an account.
   kProtocol,  // An interface contract other than the five promises.
   kLiveness,
-  kHistory,  // Any finding of the checker in tools/checker.
+  kHistory,      // Any finding of the checker in tools/checker.
+  kFixDelivery,  // Each FIX report arrives, and repeats only with a mark and while unacknowledged.
+  kFixDay,       // A FIX order enters once, and on no later day than that of its sending.
 };
 
 /// Indexed by Check.
-inline constexpr std::array kCheckNames{"P1",     "P2",    "P3",       "P4",       "P5",
-                                        "limits", "login", "protocol", "liveness", "history"};
+inline constexpr std::array kCheckNames{"P1",       "P2",      "P3",           "P4",
+                                        "P5",       "limits",  "login",        "protocol",
+                                        "liveness", "history", "fix_delivery", "fix_day"};
 
 /// Ends a run. The message starts with the name of the check.
 class CheckFailure : public std::runtime_error {

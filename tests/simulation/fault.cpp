@@ -23,6 +23,8 @@ std::vector<Fault> draw_enabled_faults(SimulatedCluster& cluster) {
   return faults;
 }
 
+}  // namespace
+
 void inject_fault(Environment& environment, const Fault& fault, Duration duration) {
   if (Repair repair = fault.inject(duration)) {
     spdlog::debug("fault {} for {} us", fault.name, duration / 1us);
@@ -31,8 +33,6 @@ void inject_fault(Environment& environment, const Fault& fault, Duration duratio
     environment.scheduler.schedule_task(duration, [fault, repair] { repair(); });
   }
 }
-
-}  // namespace
 
 Host& draw_host(SimulatedCluster& cluster) {
   Host& host = cluster.environment.random.draw_element(cluster.hosts);

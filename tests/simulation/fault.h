@@ -27,6 +27,9 @@ std::vector<Fault> list_client_faults(SimulatedCluster& cluster);
 /// Breaks one directed link, or the links of one host, for the rest of the run.
 void break_links_permanently(SimulatedCluster& cluster);
 
+/// Injects `fault` if that is possible now, and schedules its repair.
+void inject_fault(Environment& environment, const Fault& fault, Duration duration);
+
 /// Prefers leaders and gateways, whose failures matter most.
 Host& draw_host(SimulatedCluster& cluster);
 

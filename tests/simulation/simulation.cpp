@@ -5,6 +5,7 @@
 
 #include "simulation/administrator.h"
 #include "simulation/fault.h"
+#include "simulation/fix_simulation.h"
 #include "simulation/liveness.h"
 
 namespace kestrel::simulation {
@@ -97,7 +98,8 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   }
   RunResult result;
   try {
-    run_cluster(environment, options.history_directory);
+    options.is_fix ? run_fix_cluster(environment)
+                   : run_cluster(environment, options.history_directory);
   } catch (const CheckFailure& failure) {
     result.failure = failure.what();
   }

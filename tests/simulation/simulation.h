@@ -11,6 +11,7 @@ namespace kestrel::simulation {
 
 struct RunOptions {
   bool is_large = false;    // 100 gateways and 32 engines.
+  bool is_fix = false;      // The clients use the FIX adapter.
   bool is_tracing = false;  // Logs each event with its simulated time. Not thread-safe.
   std::optional<Check> only_check;
   std::filesystem::path history_directory;  // If set, the history checker records its input there.

@@ -54,6 +54,7 @@ class SystemRuntime final : public Runtime {
       : gateway_addresses_{std::move(gateway_addresses)} {}
 
   ClockReading read_clocks() override { return kestrel::read_clocks(); }
+  std::uint64_t draw_run() override { return 0; }  // The library then draws it.
   std::size_t get_gateway_count() const override { return gateway_addresses_.size(); }
   std::unique_ptr<GatewaySocket> create_gateway_socket() override {
     return std::make_unique<SystemGatewaySocket>(gateway_addresses_);
@@ -103,6 +104,7 @@ Result<> run_adapter(const Options& options) {
   Metrics metrics;
   const auto server = TcpServer::open(*address, kMaxConnectionCount, metrics);
   KESTREL_RETURN_IF_ERROR(server);
+  (*server)->set_limit_source("kestrel-fix");
   using enum Database::Durability;
   const auto database =
       Database::open(options.state_directory, options.is_fsync_disabled ? kWrite : kFsync);
