@@ -17,7 +17,7 @@ class ClientTokens {
   /// none. Returns the account's epoch before the first of the consecutive logins with `token`.
   Epoch add_login(AccountId account_id, GatewayId gateway_id, std::uint64_t token,
                   Epoch previous_epoch);
-  /// Records the grant of a request that is not a session's first.
+  /// Records the grant of an AcquireRequest, by which sessions renewed before 0.4.0.
   void on_grant(GatewayId gateway_id, const AcquireRequest& request);
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }

@@ -5,13 +5,12 @@
 #include "core/ids.h"
 #include "core/serialization.h"
 #include "core/time.h"
-#include "wire/sequencer_messages.h"
+#include "wire/legacy_login_messages.h"
 
 namespace kestrel {
 
-/// Orders the logins of each account by their arrival at the gateways, which a wait can make differ
-/// from the order of their requests. Logs of earlier releases leave it empty, and then it adds
-/// nothing to a checkpoint.
+/// The login rule of releases before 0.4.0, which estimated each login's arrival from clocks. It
+/// only replays their logs, so its results must never change. LoginRecords has replaced it.
 class LastLogins {
  public:
   /// Returns whether `request` must leave its account to a login that arrived later.

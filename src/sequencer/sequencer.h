@@ -3,12 +3,9 @@
 #include <boost/container/static_vector.hpp>
 
 #include "channel/service.h"
+#include "sequencer/account_grants.h"
 #include "sequencer/admin_processor.h"
-#include "sequencer/client_tokens.h"
 #include "sequencer/exchange_state.h"
-#include "sequencer/last_logins.h"
-#include "sequencer/login_records.h"
-#include "sequencer/session_epochs.h"
 #include "sequencer/suspended_owners.h"
 
 namespace kestrel {
@@ -20,16 +17,16 @@ class Sequencer final : public Service {
   Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
-  void set_rule_version(RuleVersion version) override { rule_version_ = version; }
+  void set_rule_version(RuleVersion version) override;
   [[nodiscard]] bool has_unfinished_command() const override {
     return admin_.has_unfinished_request();
   }
   void resume_command() override;
   void on_log_time_skipped(std::uint32_t milliseconds) override {
-    last_logins_.on_log_time_skipped(milliseconds * 1ms);
+    grants_.get_last_logins().on_log_time_skipped(milliseconds * 1ms);
   }
   void on_view_started(Duration log_time_gap) override {
-    last_logins_.on_view_started(log_time_gap);
+    grants_.get_last_logins().on_view_started(log_time_gap);
   }
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
@@ -52,28 +49,11 @@ class Sequencer final : public Service {
   void on_trade(const Trade& trade);
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   void publish_reports();
-  [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
-  [[nodiscard]] ConditionalLoginReply decide_login(GatewayId gateway_id,
-                                                   const ConditionalLoginRequest& request);
-  [[nodiscard]] AcquireReply decide_renewal(GatewayId gateway_id, const RenewalRequest& request);
-  /// Gives the account to a login that its predecessor does not exclude. Sets no `ordinal`.
-  [[nodiscard]] ConditionalLoginReply take_account(GatewayId gateway_id, AcquireRequest request,
-                                                   std::uint64_t client_token);
-  [[nodiscard]] TokenAcquireReply acquire_for_login(GatewayId gateway_id,
-                                                    const LoginAcquireRequest& request,
-                                                    std::uint64_t client_token = 0);
-  /// Returns whether another session has taken the account since `expected_epoch`.
-  [[nodiscard]] bool has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
-                                     Epoch expected_epoch);
 
   ChannelTable& channels_;
-  RuleVersion rule_version_ = kCurrentRuleVersion;
   ExchangeState state_;
-  LastLogins last_logins_;
-  LoginRecords login_records_;
-  ClientTokens client_tokens_;
-  SessionEpochs session_epochs_;
   SuspendedOwners suspended_owners_;
+  AccountGrants grants_;
   AdminProcessor admin_;
   NodeId command_peer_;
   EntryTime command_time_;
@@ -83,7 +63,6 @@ class Sequencer final : public Service {
   /// other types, and between commands.
   boost::container::static_vector<StreamEvent, 128> reports_;
   Metric& report_count_;
-  Metric& grant_count_;
 };
 
 }  // namespace kestrel

@@ -5,6 +5,7 @@
 #include "core/node_id.h"
 #include "wire/admin_messages.h"
 #include "wire/event_definitions.h"
+#include "wire/legacy_login_messages.h"
 #include "wire/login_messages.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"

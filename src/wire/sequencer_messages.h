@@ -53,61 +53,28 @@ struct CommandApplied {
 /// Returns a description of `status` for error messages.
 [[nodiscard]] const char* describe_status(RequestStatus status);
 
+/// Requests an account for a withdrawal. Before 0.4.0, sessions used it too.
 struct AcquireRequest {
   MessageType type = MessageType::kAcquireRequest;
-  Flag is_sessionless = false;  // For a withdrawal.
-  /// Selects the rules of version 0.3.0 for a login. The logs of earlier releases have false.
-  Flag uses_v3_rules = false;
-  /// Every grant to a login has a `conflict_age_ms`. The logs of 0.3.0 and earlier have false.
-  Flag uses_grant_age = false;
+  Flag is_sessionless = false;
+  // Only the logs of these releases set them.
+  Flag uses_v3_rules = false;   // 0.3.0 and 0.3.1.
+  Flag uses_grant_age = false;  // 0.3.1.
   AccountId account_id{};
   Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.
 };
 
-/// A login that is granted within this time of its arrival, or of another grant, is not late.
-/// A client that abandons its login sooner must get its disconnect through to the gateway.
-inline constexpr Duration kLateGrantDelay = 100ms;
-
-/// A session's first request for an account. If it is late, and a login that arrived later at
-/// another gateway has the account, it gets kStaleEpoch. See LastLogins.
-struct LoginAcquireRequest {
-  MessageType type = MessageType::kLoginAcquireRequest;
-  Flag has_early_requests = false;  // It yields to a later conditional login too.
-  Flag is_abandoned = false;        // It only applies cancels, and yields to no login.
-  Flag is_resumable = false;  // Its client has the session's name. Unset in the logs of 0.2.0.
-  std::uint32_t age_us = 0;   // From the login's arrival at the gateway to `send_time`.
-  WallTime send_time;
-  LogTime min_send_time = LogTime::max();  // A lower bound, by the sequencer's clock.
-  AcquireRequest acquire;
-};
-
 /// The only way in which a gateway learns that an epoch is its own.
 struct AcquireReply {
   MessageType type = MessageType::kAcquireReply;
-  RequestStatus status{};  // kOk, kUnknownAccount, kAccountKilled or kStaleEpoch.
-  /// No other login can have declared a request dead that was younger than this at the grant.
-  std::uint16_t conflict_age_ms = 0;
+  RequestStatus status{};  // kOk, kUnknownAccount, kAccountKilled, kStaleEpoch or kConflict.
+  std::uint16_t conflict_age_ms = 0;  // Only LastLogins sets it.
   AccountId account_id{};
   Epoch epoch{};  // The account's epoch after the request; 0 for a superseded login.
   std::uint64_t tag = 0;
   Sequence grant_sequence{};
-  Sequence previous_sequence{};  // No earlier login's grant is above it.
-};
-
-/// The first request of a session whose client has named itself. See ClientTokens.
-struct TokenAcquireRequest {
-  MessageType type = MessageType::kTokenAcquireRequest;
-  std::array<std::uint8_t, 7> padding{};
-  std::uint64_t client_token = 0;
-  LoginAcquireRequest login;
-};
-
-struct TokenAcquireReply {
-  MessageType type = MessageType::kTokenAcquireReply;
-  std::array<std::uint8_t, 7> padding{};
-  Epoch prior_epoch{};  // No other client has had a later one. Only with kOk and kAccountKilled.
-  AcquireReply acquire;
+  Sequence previous_sequence{};  // No gateway reads it; stored logs replay to it.
 };
 
 /// Asks a gateway to reserve `amount`. A gateway that does not hold `epoch` first acquires the

@@ -142,7 +142,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] AccountState get_state() const { return ownership_.get_state(); }
   /// Returns the latest grant; 0 before the first.
   [[nodiscard]] Epoch get_epoch() const { return orders_.get_epoch(); }
-  /// See TokenAcquireReply. Absent if the login had no client token.
+  /// See ConditionalLoginReply. Absent if the login had no client token.
   [[nodiscard]] std::optional<Epoch> get_prior_epoch() const {
     return ownership_.get_prior_epoch();
   }

@@ -1,7 +1,6 @@
 #include "sequencer/sequencer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -124,7 +123,10 @@ class SequencerTest : public testing::Test {
   std::optional<Sequencer> sequencer_{std::in_place, harness_.context, harness_.channels, sink_};
 };
 
-TEST_F(SequencerTest, LoginThatHasWaitedYieldsToALaterOne) {
+/// The rule of releases before 0.4.0, to which their stored logs must still replay.
+class LegacyLoginTest : public SequencerTest {};
+
+TEST_F(LegacyLoginTest, LoginThatHasWaitedYieldsToALaterOne) {
   const auto log_in = [&](NodeId gateway, std::uint32_t age_ms) {
     send_message(gateway,
                  LoginAcquireRequest{.age_us = age_ms * 1000, .acquire = {.account_id = kAccount}});
@@ -139,7 +141,7 @@ TEST_F(SequencerTest, LoginThatHasWaitedYieldsToALaterOne) {
   EXPECT_EQ(second.conflict_age_ms, 300);
 }
 
-TEST_F(SequencerTest, LoginTrustsItsWallClockOnlyWithinTheRoundTrip) {
+TEST_F(LegacyLoginTest, LoginTrustsItsWallClockOnlyWithinTheRoundTrip) {
   const auto log_in = [&](NodeId gateway, Duration round_trip) {
     send_message(gateway, LoginAcquireRequest{.send_time = kNow - 5s,
                                               .min_send_time = LogTime{} - round_trip,
@@ -151,7 +153,7 @@ TEST_F(SequencerTest, LoginTrustsItsWallClockOnlyWithinTheRoundTrip) {
   EXPECT_EQ(log_in(kGatewayB, 1ms), RequestStatus::kOk);
 }
 
-TEST_F(SequencerTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
+TEST_F(LegacyLoginTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
   const auto log_in = [&](NodeId gateway, Duration log_time, Duration age = {}) {
     const LoginAcquireRequest request{.age_us = static_cast<std::uint32_t>(age / 1us),
                                       .acquire = {.uses_v3_rules = true, .account_id = kAccount}};
@@ -168,14 +170,14 @@ TEST_F(SequencerTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
 }
 
 // The logs of 0.3.0 have neither `uses_grant_age` nor view gaps.
-TEST_F(SequencerTest, LogTimeJumpIsNotReportedAsGrantAge) {
+TEST_F(LegacyLoginTest, LogTimeJumpIsNotReportedAsGrantAge) {
   const LoginAcquireRequest request{.acquire = {.uses_v3_rules = true, .account_id = kAccount}};
   sequencer_->on_messages(kGatewayA, to_bytes(request), {kNow, LogTime{1s}});
   sequencer_->on_messages(kGatewayB, to_bytes(request), {kNow, LogTime{1s + 220ms}});
   EXPECT_EQ(harness_.take_messages<AcquireReply>(kGatewayB).at(0).conflict_age_ms, 0);
 }
 
-class LoginAgeTest : public SequencerTest {
+class LegacyLoginAgeTest : public SequencerTest {
  protected:
   AcquireReply send_login(NodeId gateway, Duration log_time, Duration age = {}) {
     const LoginAcquireRequest request{
@@ -186,7 +188,7 @@ class LoginAgeTest : public SequencerTest {
   }
 };
 
-TEST_F(LoginAgeTest, GrantAgeExcludesClockDriftAndViewGaps) {
+TEST_F(LegacyLoginAgeTest, GrantAgeExcludesClockDriftAndViewGaps) {
   EXPECT_EQ(send_login(kGatewayA, 1s).conflict_age_ms, 0);
   EXPECT_EQ(send_login(kGatewayB, 3s).conflict_age_ms, 1998);
   sequencer_->on_view_started(1h);
@@ -194,33 +196,13 @@ TEST_F(LoginAgeTest, GrantAgeExcludesClockDriftAndViewGaps) {
   EXPECT_EQ(send_login(kGatewayA, 1h + 4300ms).conflict_age_ms, 999);
 }
 
-TEST_F(LoginAgeTest, GrantsOfDifferentViewsAreNotConcurrent) {
+TEST_F(LegacyLoginAgeTest, GrantsOfDifferentViewsAreNotConcurrent) {
   send_login(kGatewayA, 1s, 500ms);
   sequencer_->on_view_started(60ms);
   EXPECT_EQ(send_login(kGatewayB, 1070ms, 520ms).conflict_age_ms, 9);
 }
 
-/// Expected to fail: grants-6 in journal/bugs.
-TEST_F(LoginAgeTest, KnownBugEarlierLoginYieldsAfterARestartWithAWallClockAhead) {
-  ASSERT_EQ(send_login(kGatewayA, 1s).status, RequestStatus::kOk);
-  // The outage takes 1 s, and the new leader's wall clock is 2 s ahead.
-  sequencer_->on_log_time_skipped((1h - 3s) / 1ms);
-  sequencer_->on_view_started(1h);
-  const RequestStatus status = send_login(kGatewayB, 1h + 1s, 1500ms).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, RequestStatus::kStaleEpoch), "kStaleEpoch");
-  EXPECT_EQ(status, RequestStatus::kOk);
-}
-
-/// Expected to fail: grants-6 in journal/bugs.
-TEST_F(LoginAgeTest, KnownBugEarlierLoginYieldsAfterALeaderChangeAdvancesTheLogTime) {
-  ASSERT_EQ(send_login(kGatewayA, 1s).status, RequestStatus::kOk);
-  sequencer_->on_view_started(260ms);  // Of which 200 ms pass.
-  const RequestStatus status = send_login(kGatewayB, 1260ms, 220ms).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, RequestStatus::kStaleEpoch), "kStaleEpoch");
-  EXPECT_EQ(status, RequestStatus::kOk);
-}
-
-TEST_F(SequencerTest, OnlyAnotherSessionFailsAConditionalLogin) {
+TEST_F(LegacyLoginTest, OnlyAnotherSessionFailsAConditionalLogin) {
   const auto log_in = [&](NodeId gateway, Epoch expected_epoch) {
     send_message(gateway, LoginAcquireRequest{.acquire = {.uses_v3_rules = true,
                                                           .account_id = kAccount,
@@ -245,7 +227,7 @@ TEST_F(SequencerTest, OnlyAnotherSessionFailsAConditionalLogin) {
   EXPECT_EQ(log_in(kGatewayB, Epoch{4}), RequestStatus::kStaleEpoch);
 }
 
-TEST_F(SequencerTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
+TEST_F(LegacyLoginTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
   const LoginAcquireRequest login{.acquire = {.account_id = kAccount}};
   const auto log_in = [&](NodeId gateway, std::uint64_t token) {
     send_message(gateway, TokenAcquireRequest{.client_token = token, .login = login});
@@ -267,6 +249,20 @@ TEST_F(SequencerTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
   send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
   EXPECT_EQ(acquire_account(kGatewayA, Epoch{7}).epoch, Epoch{9});
   EXPECT_EQ(log_in(kGatewayA, 9), Epoch{9});
+}
+
+TEST_F(LegacyLoginTest, CurrentRulesDropItsState) {
+  const auto has_section = [&] {
+    const ByteBuffer checkpoint = serialize_state(*sequencer_);
+    Bytes sections = checkpoint;
+    std::ignore = consume_section(sections, SectionTag::kExchangeState);
+    return consume_section(sections, SectionTag::kLastLogins).has_value();
+  };
+  send_message(kGatewayA, LoginAcquireRequest{.acquire = {.account_id = kAccount}});
+  sequencer_->set_rule_version(RuleVersion::kViewGaps);
+  EXPECT_TRUE(has_section());
+  sequencer_->set_rule_version(RuleVersion::kRelease040);
+  EXPECT_FALSE(has_section());
 }
 
 class ConditionalLoginTest : public SequencerTest {
@@ -417,6 +413,23 @@ TEST_F(ConditionalLoginTest, RunIsTheDefaultClientToken) {
   EXPECT_EQ(get_prior_epoch(0, 8), Epoch{4});
   EXPECT_EQ(get_prior_epoch(0, 0), Epoch{5});
   EXPECT_EQ(get_prior_epoch(0, 0), Epoch{6});
+}
+
+TEST_F(ConditionalLoginTest, OnlyAnotherSessionFailsTheEpochCondition) {
+  const auto log_in = [&](NodeId gateway, Epoch expected_epoch) {
+    return send_login(gateway, {.expected_epoch = expected_epoch, .max_sequence = kAnySequence})
+        .acquire.status;
+  };
+  EXPECT_EQ(log_in(kGatewayA, {}), RequestStatus::kOk);
+  send_message(
+      kGatewayB,
+      AcquireRequest{.is_sessionless = true, .account_id = kAccount, .expected_epoch = Epoch{2}});
+  EXPECT_EQ(log_in(kGatewayA, Epoch{4}), RequestStatus::kStaleEpoch);
+  EXPECT_EQ(log_in(kGatewayA, Epoch{2}), RequestStatus::kOk);
+  EXPECT_EQ(log_in(kGatewayB, Epoch{2}), RequestStatus::kStaleEpoch);
+  kill_account();
+  EXPECT_EQ(log_in(kGatewayA, {}), RequestStatus::kAccountKilled);
+  EXPECT_EQ(log_in(kGatewayB, Epoch{4}), RequestStatus::kStaleEpoch);
 }
 
 TEST_F(ConditionalLoginTest, FailedEpochConditionLeavesTheRecord) {
