@@ -1,10 +1,8 @@
 # K2: an order that an end marker had declared dead went live
 
-Status: partly fixed, with orders-7. What remains needs a lost disconnect, and also either a client that gives up within
-100 ms, or a login and order that the network delays together until after the next login. The latter cannot be told from
-a new login with a new order: the gateway receives the same bytes at the same time. Without the 100 ms, a quick
-reconnect would be closed whenever the stream lags behind the previous login. Nor would that remove the outcome, because
-the same delay before the gateway, instead of behind it, is the second case.
+Status: fixed for a client that waits for Login Accepted or numbers its logins. For the early orders of a plain client it is a
+contract: an end marker covers them only if they reached their gateway before the next login. A login and order that the network
+delays beyond that have the same bytes and timing as a new login with a new order.
 
 Found by: the developers' own records; a model tester reproduced it.
 
@@ -14,13 +12,15 @@ and the order executed.
 Cause: The guard against late takeovers measured from the moment at which the gateway read the login, so it missed the
 time in the socket.
 
-Fix: If requests precede Login Accepted, the guard starts at the login's earliest possible arrival, and at the stream
+Fix: With [conditional logins](../gateway-logins.md), an early order gets `unavailable` if another login has had the account since the gateway last
+found its connection without input. A delayed numbered login gets no account.
+
+Earlier attempt, now deleted: If requests precede Login Accepted, the guard starts at the login's earliest possible arrival, and at the stream
 position of that time. The session is closed if the account has had a login since. The kernel's receive timestamp alone
 was not enough, because a later heartbeat replaces it. After a pause of its own, the gateway therefore also considers
 the start of that pause and the connection's age.
 
-Test: `LoginTest.OrderBehindALateLoginStaysDead` and `test_order_behind_a_login_at_a_paused_gateway_stays_dead`; without
-the fix the order is accepted. `test_order_of_a_delayed_login_stays_dead` shows the remainder, as an expected failure.
+Test: `LoginOrderTest.OrderBehindAnUnreadLoginStaysDead`, `test_order_behind_a_login_at_a_paused_gateway_stays_dead`,
+`test_order_behind_a_login_that_the_network_has_delayed` and `test_delayed_order_of_a_client_that_awaited_login_accepted_stays_dead`.
 
-Cost: Such a login that waits over 100 ms, at a starting gateway too, is closed if its account has had another login.
-grants-4 narrows that.
+Cost: Login Accepted waits for a commit.

@@ -25,15 +25,13 @@ times, against 42.
 
 No fix exists once the later fence is first. The later login cannot wait for a gateway that may be paused or down.
 Applying the cancel after its fence would break the promise that a fence ends the previous session's requests, and the
-UserRefNum may by then name another order. Repeating the request as an abandoned login would send End of Session to a
-client that has failed over.
+UserRefNum may by then name another order.
 
-Test: `LoginOrderTest.CancelBeforeAQueuedLogoutPassesALaterLogin`, `LogoutReportsACancelThatALaterLoginHasDropped`,
+A login that is still waiting for its grant repeats its request after a conflict, so that case now applies the cancel.
+
+Test: `LoginOrderTest.CancelBeforeADisconnectOrALogoutPassesALaterLogin`, `CancelBeforeALogoutDuringTheTakeoverPassesALaterLogin`,
 `ReductionsBeforeADisconnectPrecedeTheNextFence`, `LoginTest.NextLoginAtTheGatewayWaitsForAMassCancelBeforeADisconnect`
-and `ClosedConnectionWithACancelPrecedesTheNextLogin` fail without the fix.
-`LoginTest.KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin` shows the remainder.
-`TakeoverTest.FenceDelayedForTheDefaultLoginTimeoutAcceptsNothing` had expected a dropped cancel, and now expects its
-effect.
+and `ClosedConnectionWithACancelPrecedesTheNextLogin`. `LoginTest.LogoutReportsACancelThatALaterLoginHasDropped` shows the limit.
 
 Cost: The later session gets End of Session, as after a disconnect behind a cancel. The wait of 50 ms also delays the
 logins that are queued behind it.

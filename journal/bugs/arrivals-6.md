@@ -1,8 +1,6 @@
 # arrivals-6: a client's own finished login gets its next one closed
 
-Status: partly fixed. The login is still closed if it follows the previous grant by less than the delay of the
-sequencer's reply, or if a sequencer leader change leaves too little of that grant's age. It is also closed if its
-connection is older than that grant, because it may have arrived first. The client can log in again.
+Status: fixed.
 
 Found by: a model tester.
 
@@ -13,14 +11,14 @@ still open, it ended too. 22a83c2 does not close it.
 Cause: `check_overtaken_login` compares the previous grant with the gateway's stream position at the pause's start. The
 reply had that grant's age only if it was below 100 ms.
 
-Fix: The reply has that age again, less 0.1% for clock drift. Since [renewals-1](renewals-1.md) no leader change
+Fix: With [conditional logins](../gateway-logins.md), the session stays open. Only an order that precedes Login Accepted gets `unavailable`.
+
+Earlier attempt, now deleted: The reply has that age again, less 0.1% for clock drift. Since [renewals-1](renewals-1.md) no leader change
 overstates it, and the gateway measures the wait from the [earliest possible arrival](views-1.md) to the reply. So a wait within the
 age proves that the grant preceded the login. The time before a gateway's first poll now counts as a pause, or a later
 heartbeat would have dated a login too late there. The remainder needs an upper bound of the grant's time on the
 gateway's clock, and the reply's arrival is the only one.
 
-Test: `test_own_previous_login_does_not_close_the_next`, `LoginTest.LoginThatPrecededAWaitingOneLeavesItsOrdersValid`
-and `AppliedPositionsTest.TimeBeforeTheFirstSampleIsAPause` fail without the fix.
-`LoginTest.KnownBugLateReplyKeepsTheOrdersBehindAClientsNextLogin` shows the remainder.
+Test: `LoginTest.GatewayThatLagsBehindThePreviousLoginRefusesOnlyEarlyOrders` and `test_own_previous_login_does_not_close_the_next`.
 
-Cost: The flag `uses_grant_age`, in a byte that released logs have as 0.
+Cost: That order is refused whenever the gateway had not seen the previous grant, however old it is.

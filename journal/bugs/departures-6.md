@@ -1,6 +1,6 @@
 # departures-6: a closed connection's Logout gets the client's next login closed
 
-Status: open. The client can log in again.
+Status: fixed.
 
 Found by: a model tester.
 
@@ -11,10 +11,9 @@ delayed".
 Cause: Since the fix of [closes-4](closes-4.md), the first login gets a resumable session, whose end marker could
 declare the order dead.
 
-Fix: None. A gateway cannot tell a close from a half-close before it writes, and a half-closed client can resume.
-Ignoring that grant could revive a dead order. Undoing the fix of closes-4 would drop cancels without any fault, which
-is worse. The grant's age ([arrivals-6](arrivals-6.md)) does not help: that grant does follow the second login's arrival.
+Fix: With [conditional logins](../gateway-logins.md), the session stays open. Only an order that precedes Login Accepted gets `unavailable`, because a
+gateway cannot tell a close from a half-close, and a half-closed client can resume and read an end marker.
 
-Test: `test_logout_of_a_closed_connection_does_not_close_the_next_login`, as an expected failure.
+Test: `test_logout_of_a_closed_connection_does_not_close_the_next_login`, which was an expected failure.
 
 Cost: None.

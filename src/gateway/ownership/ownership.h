@@ -25,7 +25,7 @@ class Ownership {
 
   /// Starts the takeover of a login. Only the sequencer orders logins, so the account becomes
   /// current at its grant, and any earlier session here continues until then. See
-  /// journal/login-order.md.
+  /// journal/gateway-logins.md.
   Account& request_account(AccountId account_id, Client& client, std::uint8_t account_index,
                            bool cancel_on_disconnect, const LoginTerms& terms);
   /// Starts a takeover for a withdrawal, on condition of `expected_epoch`. No account with this id
