@@ -33,21 +33,26 @@ AdminProcessor::AdminProcessor(const Genesis& genesis, ExchangeState& state,
       withdrawals_{state, channels},
       actions_{state, suspended_owners, commands_, withdrawals_} {}
 
-void AdminProcessor::on_message(NodeId peer, Bytes message, WallTime time) {
-  const MessageType type = get_message_type(message);
-  if (type == MessageType::kAdminRequest) {
-    on_request(peer, load_value<AdminRequest>(message), time);
-  } else if (type == MessageType::kOrderedAdminRequest) {
-    const auto ordered = load_value<OrderedAdminRequest>(message);
-    on_request(peer, ordered.request, time, ordered.issue_time);
-  } else if (type == MessageType::kActionTimeRequest) {
-    channels_.send_message(peer, ActionTimeReply{.tag = load_value<ActionTimeRequest>(message).tag,
-                                                 .time = action_times_.read_clock(time)});
-  } else if (type == MessageType::kAuditRowPart) {
-    kill_audit_rows_.add_part(peer, load_value<AuditRowPart>(message));
-  } else if (type == MessageType::kAuditRowRelease) {
-    kill_audit_rows_.release_row(load_value<AuditRowRelease>(message).key);
-  }
+void AdminProcessor::on_message(NodeId peer, const AdminRequest& request, WallTime time) {
+  on_request(peer, request, time);
+}
+
+void AdminProcessor::on_message(NodeId peer, const OrderedAdminRequest& ordered, WallTime time) {
+  on_request(peer, ordered.request, time, ordered.issue_time);
+}
+
+void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, WallTime time) {
+  channels_.send_message(
+      peer, ActionTimeReply{.tag = request.tag, .time = action_times_.read_clock(time)});
+}
+
+void AdminProcessor::on_message(NodeId peer, const AuditRowPart& part, WallTime /*time*/) {
+  kill_audit_rows_.add_part(peer, part);
+}
+
+void AdminProcessor::on_message(NodeId /*peer*/, const AuditRowRelease& release,
+                                WallTime /*time*/) {
+  kill_audit_rows_.release_row(release.key);
 }
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTime time,

@@ -22,8 +22,13 @@ class AdminProcessor {
   AdminProcessor(const Genesis& genesis, ExchangeState& state, SuspendedOwners& suspended_owners,
                  ChannelTable& channels);
 
-  /// `message` is from an admin node, and `time` is that of its log entry.
-  void on_message(NodeId peer, Bytes message, WallTime time);
+  // One for each of AdminToSequencer. `time` is that of the log entry.
+  void on_message(NodeId peer, const AdminRequest& request, WallTime time);
+  void on_message(NodeId peer, const OrderedAdminRequest& ordered, WallTime time);
+  void on_message(NodeId peer, const ActionTimeRequest& request, WallTime time);
+  void on_message(NodeId peer, const AuditRowPart& part, WallTime time);
+  void on_message(NodeId peer, const AuditRowRelease& release, WallTime time);
+
   [[nodiscard]] bool has_unfinished_request() const { return active_.has_value(); }
   void resume_request();
 

@@ -64,16 +64,13 @@ void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& tran
 
 // Leaves in `messages` those that follow an unfinished request.
 void Sequencer::apply_messages(Bytes& messages) {
-  const bool is_from_engine = command_peer_.role == Role::kEngine;
   while (!messages.empty() && !admin_.has_unfinished_request()) {
-    const Bytes message = consume_message(messages);
-    if (message.empty()) [[unlikely]] {
-      messages = {};
-    } else if (is_from_engine && get_message_type(message) == MessageType::kTrade) [[likely]] {
-      on_trade(load_value<Trade>(message));
+    if (get_message_type(messages) == MessageType::kTrade) [[likely]] {
+      on_trade(load_value<Trade>(messages));
+      messages = messages.subspan(sizeof(Trade));
     } else {
       publish_reports();
-      on_message(command_peer_, message);
+      dispatch_message(command_peer_, consume_message(messages));
     }
   }
   publish_reports();
@@ -82,34 +79,48 @@ void Sequencer::apply_messages(Bytes& messages) {
   }
 }
 
-// Ignores a message that the peer's role never sends.
-void Sequencer::on_message(NodeId peer, Bytes message) {
-  const MessageType type = get_message_type(message);
-  if (type == MessageType::kAcquireRequest && peer.role == Role::kGateway) {
-    channels_.send_message(
-        peer, grants_.decide_acquire(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
-  } else if (type == MessageType::kConditionalLoginRequest && peer.role == Role::kGateway) {
-    channels_.send_message(
-        peer,
-        grants_.decide_login(GatewayId{peer.index}, load_value<ConditionalLoginRequest>(message)));
-  } else if (type == MessageType::kRenewalRequest && peer.role == Role::kGateway) {
-    channels_.send_message(
-        peer, grants_.decide_renewal(GatewayId{peer.index}, load_value<RenewalRequest>(message)));
-  } else if (type == MessageType::kLoginAcquireRequest && peer.role == Role::kGateway) {
-    const auto request = load_value<LoginAcquireRequest>(message);
-    channels_.send_message(
-        peer, grants_.replay_login(GatewayId{peer.index}, request, 0, command_time_).acquire);
-  } else if (type == MessageType::kTokenAcquireRequest && peer.role == Role::kGateway) {
-    const auto request = load_value<TokenAcquireRequest>(message);
-    channels_.send_message(peer, grants_.replay_login(GatewayId{peer.index}, request.login,
-                                                      request.client_token, command_time_));
-  } else if (type == MessageType::kWithdrawalDecision && peer.role == Role::kGateway) {
-    admin_.on_withdrawal_decision(peer, load_value<WithdrawalDecision>(message));
-  } else if (type == MessageType::kCommandApplied && peer.role == Role::kEngine &&
-             peer.index < state_.get_market().engine_count) {
-    admin_.on_command_applied(peer, load_value<CommandApplied>(message).sequence);
-  } else if (peer.role == Role::kAdmin) {
-    admin_.on_message(peer, message, command_time_.wall);
+// ServiceMachine has checked that the peer's role sends `message`.
+void Sequencer::dispatch_message(NodeId peer, Bytes message) {
+  const auto apply = [&](const auto& fields) { on_message(peer, fields); };
+  const auto apply_admin_message = [&](const auto& fields) {
+    admin_.on_message(peer, fields, command_time_.wall);
+  };
+  const bool is_known = GatewayToSequencer::visit_message(message, apply) ||
+                        EngineToSequencer::visit_message(message, apply) ||
+                        AdminToSequencer::visit_message(message, apply_admin_message);
+  KESTREL_ASSERT(is_known, "{} sent message type {}", format_node_name(peer),
+                 get_message_type(message));
+}
+
+void Sequencer::on_message(NodeId gateway, const AcquireRequest& request) {
+  channels_.send_message(gateway, grants_.decide_acquire(GatewayId{gateway.index}, request));
+}
+
+void Sequencer::on_message(NodeId gateway, const ConditionalLoginRequest& request) {
+  channels_.send_message(gateway, grants_.decide_login(GatewayId{gateway.index}, request));
+}
+
+void Sequencer::on_message(NodeId gateway, const RenewalRequest& request) {
+  channels_.send_message(gateway, grants_.decide_renewal(GatewayId{gateway.index}, request));
+}
+
+void Sequencer::on_message(NodeId gateway, const LoginAcquireRequest& request) {
+  channels_.send_message(
+      gateway, grants_.replay_login(GatewayId{gateway.index}, request, 0, command_time_).acquire);
+}
+
+void Sequencer::on_message(NodeId gateway, const TokenAcquireRequest& request) {
+  channels_.send_message(gateway, grants_.replay_login(GatewayId{gateway.index}, request.login,
+                                                       request.client_token, command_time_));
+}
+
+void Sequencer::on_message(NodeId gateway, const WithdrawalDecision& decision) {
+  admin_.on_withdrawal_decision(gateway, decision);
+}
+
+void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {
+  if (engine.index < state_.get_market().engine_count) {
+    admin_.on_command_applied(engine, confirmation.sequence);
   }
 }
 

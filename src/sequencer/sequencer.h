@@ -44,7 +44,16 @@ class Sequencer final : public Service {
 
  private:
   void apply_messages(Bytes& messages);
-  void on_message(NodeId peer, Bytes message);
+  void dispatch_message(NodeId peer, Bytes message);
+  // One for each of GatewayToSequencer and EngineToSequencer.
+  void on_message(NodeId gateway, const AcquireRequest& request);
+  void on_message(NodeId gateway, const ConditionalLoginRequest& request);
+  void on_message(NodeId gateway, const RenewalRequest& request);
+  void on_message(NodeId gateway, const LoginAcquireRequest& request);
+  void on_message(NodeId gateway, const TokenAcquireRequest& request);
+  void on_message(NodeId gateway, const WithdrawalDecision& decision);
+  void on_message(NodeId engine, const CommandApplied& confirmation);
+  void on_message(NodeId /*engine*/, const Trade& trade) { on_trade(trade); }
   void send_market_data_to_engines();
   void on_trade(const Trade& trade);
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
