@@ -59,6 +59,21 @@ Repair start_login_race(SimulatedCluster& cluster, Duration duration) {
   return client.start_race(duration) ? do_nothing : Repair{};
 }
 
+/// The requests of one gateway reach the sequencer after those of logins that began later.
+Repair start_race_on_slow_link(SimulatedCluster& cluster, Duration duration) {
+  if (!start_login_race(cluster, duration)) {
+    return {};
+  }
+  Random& random = cluster.environment.random;
+  const auto gateway_id = static_cast<GatewayId>(random.draw_below(cluster.listeners.size()));
+  const Network::RuleHandle handle = cluster.network.add_rule(
+      {.sources = {make_gateway_node(gateway_id)},
+       .destinations = {make_sequencer_node(0), make_sequencer_node(1), make_sequencer_node(2)},
+       .kinds = {MessageKind::kChannel},
+       .delay = random.draw_log_duration(2ms, 60ms)});
+  return [&cluster, handle] { cluster.network.remove_rule(handle); };
+}
+
 }  // namespace
 
 std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
@@ -69,7 +84,8 @@ std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
           {"client_move", bind_cluster(move_client)},
           {"competing_login", bind_cluster(start_competing_login)},
           {"plain_login", bind_cluster(start_plain_login), 30ms},
-          {"login_race", bind_cluster(start_login_race), 30ms}};
+          {"login_race", bind_cluster(start_login_race), 30ms},
+          {"login_race_on_slow_link", bind_cluster(start_race_on_slow_link), 100ms}};
 }
 
 }  // namespace kestrel::simulation

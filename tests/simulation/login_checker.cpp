@@ -123,6 +123,13 @@ void LoginChecker::check_order(const Takeover& earlier, const Takeover& later) c
                    earlier.reply.ordinal, account_id, later.reply.ordinal);
     count_case("sim_overtaking_logins", winner->connection->get_connect_time() < connect_time);
   }
+  // The other login's end marker may have declared the early orders dead.
+  checks.require(
+      winner->outcomes.at(account_id).has_conflict ||
+          winner->connection->get_first_input_time(TcpSide::kServer) >= earlier.login.time,
+      Check::kLogin,
+      "login {} of account {} had no conflict, although it arrived before the request of login {}",
+      later.reply.ordinal, account_id, earlier.reply.ordinal);
   // Only an account's owner can apply a cancel, so a closed login with one still runs.
   const auto close_time = winner->connection->get_close_time(TcpSide::kServer);
   checks.require(

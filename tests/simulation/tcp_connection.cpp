@@ -18,13 +18,15 @@ std::size_t TcpConnection::write_bytes(TcpSide side, Bytes bytes) {
   }
   environment_.record_traffic(bytes.first(size));
   append_bytes(peer.input, bytes.first(size));
-  environment_.scheduler.schedule_task(reserve_arrival(peer),
-                                       [self = shared_from_this(), &peer, size] {
-                                         if (!self->is_reset_) {
-                                           peer.arrived_size += size;
-                                           peer.request_step();
-                                         }
-                                       });
+  environment_.scheduler.schedule_task(
+      reserve_arrival(peer), [self = shared_from_this(), &peer, size] {
+        if (!self->is_reset_) {
+          peer.arrived_size += size;
+          peer.first_input_time =
+              peer.first_input_time.value_or(self->environment_.scheduler.get_time());
+          peer.request_step();
+        }
+      });
   return size;
 }
 

@@ -34,6 +34,10 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void close_side(TcpSide side);
 
   [[nodiscard]] Duration get_connect_time() const { return connect_time_; }
+  /// Returns when the first bytes reached `side`, if any have.
+  std::optional<Duration> get_first_input_time(TcpSide side) {
+    return get_endpoint(side).first_input_time;
+  }
   /// Returns when the peer's close or a reset reached `side`, if it has.
   std::optional<Duration> get_close_time(TcpSide side) { return get_endpoint(side).close_time; }
 
@@ -48,6 +52,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
     ByteBuffer input;  // Bytes that have arrived, then bytes in flight.
     std::size_t arrived_size = 0;
     Duration last_arrival_time{};
+    std::optional<Duration> first_input_time;
     std::optional<Duration> close_time;
     bool is_write_blocked = false;
 
