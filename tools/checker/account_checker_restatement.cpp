@@ -86,7 +86,11 @@ void AccountChecker::start_id_series(const Restatement& restatement) {
 
 void AccountChecker::apply_restated_execution(const ouch::Executed& report,
                                               const Restatement& restatement) {
-  Order* order = state_.orders.find_order(report.order_id);
+  // Another client's session may have restarted the ids before this one recovered the earlier day.
+  const bool is_id_reused = !is_continuous_ && !report.is_of_current_day &&
+                            restatement.day_number == view_day_number_ &&
+                            report.order_id <= state_.highest_reused_id;
+  Order* order = is_id_reused ? nullptr : state_.orders.find_order(report.order_id);
   const bool is_of_view_day =
       report.is_of_current_day && restatement.day_number == view_day_number_;
   const std::optional<Execution> execution =

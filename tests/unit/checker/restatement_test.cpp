@@ -397,6 +397,22 @@ TEST_P(Scenario, RejectedEarlyOrderDoesNotHideTheRestartOfOrderIds) {
   expect_findings({});
 }
 
+TEST_P(Scenario, EarlierDaysExecutionIsNotOfAnotherClientsOrderWithItsId) {
+  log_in_on_day(1);
+  accept_order(1, {2, 20});
+  const TradeReport trade = make_trade(1, 2, 20);
+  publish_trade(trade);
+  log_in_on_day(2, /*client_id=*/1);
+  send_order(1, {1, 30});
+  start_session();
+  receive_execution(trade, /*is_restated=*/true);
+  feed_message(ouch::AccountQueryResponse{.next_order_id = OrderId{1},
+                                          .execution_cursor = ouch::ExecutionCursor{},
+                                          .epoch = epoch_,
+                                          .trading_day = 2});
+  expect_findings({});
+}
+
 TEST_P(Scenario, TwoClientsMaySendTheSameId) {
   log_in();
   const SessionId old_session_id = session_id_;
