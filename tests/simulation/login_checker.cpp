@@ -112,28 +112,30 @@ void LoginChecker::check_order(const Takeover& earlier, const Takeover& later) c
   if (to_underlying(earlier.reply.ordinal) + 1 == to_underlying(later.reply.ordinal)) {
     check_succession(earlier, later);
   }
-  const LoginAttempt* const winner = later.login.attempt;
-  if (winner == nullptr) {
+  const LoginAttempt* const later_attempt = later.login.attempt;
+  if (later_attempt == nullptr) {
     return;
   }
-  if (const LoginAttempt* const loser = earlier.login.attempt) {
-    const Duration connect_time = loser->connection->get_connect_time();
-    checks.require(winner->accept_time.value_or(Duration::max()) >= connect_time, Check::kLogin,
+  if (const LoginAttempt* const earlier_attempt = earlier.login.attempt) {
+    const Duration connect_time = earlier_attempt->connection->get_connect_time();
+    checks.require(later_attempt->accept_time.value_or(Duration::max()) >= connect_time,
+                   Check::kLogin,
                    "login {} of account {} lost to login {}, whose Login Accepted preceded it",
                    earlier.reply.ordinal, account_id, later.reply.ordinal);
-    count_case("sim_overtaking_logins", winner->connection->get_connect_time() < connect_time);
+    count_case("sim_overtaking_logins",
+               later_attempt->connection->get_connect_time() < connect_time);
   }
   // The other login's end marker may have declared the early orders dead.
   checks.require(
-      winner->outcomes.at(account_id).has_conflict ||
-          winner->connection->get_first_input_time(TcpSide::kServer) >= earlier.login.time,
+      later_attempt->outcomes.at(account_id).has_conflict ||
+          later_attempt->connection->get_first_input_time(TcpSide::kServer) >= earlier.login.time,
       Check::kLogin,
       "login {} of account {} had no conflict, although it arrived before the request of login {}",
       later.reply.ordinal, account_id, earlier.reply.ordinal);
   // Only an account's owner can apply a cancel, so a closed login with one still runs.
-  const auto close_time = winner->connection->get_close_time(TcpSide::kServer);
+  const auto close_time = later_attempt->connection->get_close_time(TcpSide::kServer);
   checks.require(
-      winner->has_early_cancel || close_time.value_or(Duration::max()) >= earlier.login.time,
+      later_attempt->has_early_cancel || close_time.value_or(Duration::max()) >= earlier.login.time,
       Check::kLogin, "login {} of account {} lost to login {}, which had closed before its request",
       earlier.reply.ordinal, account_id, later.reply.ordinal);
 }
