@@ -46,8 +46,15 @@ in one test, once it answered TestRequests.
 | Keep it, with more workarounds | The wrapper had 713 lines. It already had its own gap queue, hid a gap at the Logon, undid an increment, resent Rejects under a false MsgType, forged ResendRequests to get slices, and faked the store's creation time. Time could be injected only by interposing the C library |
 | An own state machine; QuickFIX parses and validates | 526 lines in `session_engine.cpp` and `message_sender.cpp`, with the acknowledgments. Chosen |
 
-The risk is conformance. The cluster tests with a QuickFIX initiator passed unchanged. The run of QuickFIX's acceptance cases in
-[fix-conformance.md](fix-conformance.md) was not repeated; those cases compare MsgSeqNums, which the new TestRequests shift.
+The risk is conformance. The cluster tests with a QuickFIX initiator passed unchanged. A throwaway script also ran QuickFIX's 59
+acceptance cases, as in [fix-conformance.md](fix-conformance.md). It compared message types, reject reasons and tags, resend ranges
+and flags, skipped unexpected TestRequests, and ignored outbound MsgSeqNums.
+
+| Build | Passed | Others |
+|---|---|---|
+| 0.3.1 | 58 | 19a does not apply |
+| First version | 54 | Also 14a, whose Reject lacked RefTagID 0, and 11c, whose Reject had an extra one |
+| Now | 56 | Case 6 answers with the fixed id `TEST`. Case 8 gets one more GapFill, for the TestRequest after an earlier resend |
 
 My first silence timeout counted only received messages, and so ended a session whose request, and whose Heartbeat behind it, the
 adapter itself was holding. Held input now counts as activity.

@@ -69,7 +69,8 @@ Result<> check_logon(const DecodedMessage& decoded) {
     }
   }
   if (!error.text.empty()) {
-    return make_error("{}{}", error.tag == Tag{} ? "" : describe_tag(error.tag) + ": ", error.text);
+    return make_error("{}{}", error.tag == kNoTag ? "" : describe_tag(error.tag) + ": ",
+                      error.text);
   }
   if (get_field(fields, Tag::kTestMessageIndicator) == "Y") {
     return make_field_error(fields, Tag::kTestMessageIndicator, "N, because every order is real");

@@ -262,8 +262,8 @@ void SessionEngine::on_sequence_reset(const Message& message) {
   const int new_number = get_number(message, Tag::kNewSeqNo);
   const int expected_number = store_.get_next_inbound_number();
   if (new_number < expected_number) {
-    reject_message(message, {fmt::format("The next expected message is {}", expected_number),
-                             SessionRejectCode::kIncorrectValue, Tag::kNewSeqNo});
+    reject_message(message, {fmt::format("NewSeqNo (36) is below {}", expected_number),
+                             SessionRejectCode::kIncorrectValue});
   } else if (new_number > expected_number) {
     void_test_request();  // The skipped messages may include its answer.
   }
@@ -313,9 +313,9 @@ void SessionEngine::count_message(const Message& message) {
 void SessionEngine::reject_message(const Message& message, const SessionError& error) {
   Message reject = make_reject(message_type::kReject, message, error.text);
   reject[Tag::kSessionRejectReason] = format_enum(error.code);
-  reject[Tag::kRefTagId] = error.tag == Tag{} ? "" : format_enum(error.tag);
+  reject[Tag::kRefTagId] = error.tag == kNoTag ? "" : format_enum(error.tag);
   log_refusal(fmt::format("message {} was rejected: {}{}", message.at(Tag::kMsgSeqNum), error.text,
-                          error.tag == Tag{} ? "" : ": " + describe_tag(error.tag)));
+                          error.tag == kNoTag ? "" : ": " + describe_tag(error.tag)));
   count_message(message);
   sender_.send_session_message(std::move(reject));
 }

@@ -90,6 +90,7 @@ def test_failed_logons_are_throttled(fix_adapter):
 def test_messages_are_validated_against_the_dictionary(fix_adapter):
     connection = log_on(fix_adapter)
     for index, (suffix, expected_tag, expected_reason) in enumerate([
+        ("0=x|", 0, 0),
         ("999=x|", 999, 0),
         ("5000=x|", 5000, 0),
         ("112=x|", 112, 2),
@@ -506,7 +507,6 @@ def test_no_order_enters_after_the_adapters_logout(fix_adapter, fields):
 def test_logon_directly_after_a_close_waits_for_the_old_sockets_backlog(fix_adapter):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
-    connection.acknowledge_reports()
     with pause_adapter(fix_adapter):
         connection.socket.sendall(  # Several reads.
             b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(700)))

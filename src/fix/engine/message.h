@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <climits>
 #include <map>
 #include <string>
 
@@ -153,11 +154,14 @@ enum class SessionRejectCode : int {
   kOther = 99,
 };
 
+/// Not 0 or -1, which a client can send as a tag.
+constexpr auto kNoTag = static_cast<Tag>(INT_MIN);
+
 /// The content of a Reject.
 struct SessionError {
   std::string text;  // Empty if there is no error.
   SessionRejectCode code = SessionRejectCode::kOther;
-  Tag tag{};  // Tag{} if no field can be named.
+  Tag tag = kNoTag;
 };
 
 struct DecodedMessage {
