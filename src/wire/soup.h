@@ -65,10 +65,6 @@ struct LoginRequest {
   std::uint64_t sequence_number = 1;  // Of the next sequenced packet that the client needs.
 
   bool operator==(const LoginRequest&) const = default;
-
-  [[nodiscard]] bool is_resume() const {
-    return session_name != kBlankSessionName && session_name != kConditionalSessionName;
-  }
 };
 
 /// The text of a client's debug packet that requests a Rejected for each account that moves. Every

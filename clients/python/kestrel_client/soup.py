@@ -23,8 +23,6 @@ SESSION_UNAVAILABLE = b"S"
 
 # Payloads of DEBUG.
 REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
-REPORT_WAITS = b"report_waits"  # Requests heartbeats while the login waits.
-EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 GRANT_PREFIX = b"grant="
 LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
 
