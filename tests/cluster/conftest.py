@@ -12,6 +12,7 @@ from kestrel_client import format_price  # noqa: E402
 from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
 from support.fix import Adapter  # noqa: E402
 from support.recovery import remove_generation_markers  # noqa: E402
+from support.risk_desk import RiskDesk  # noqa: E402
 from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
 
 # No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
@@ -102,6 +103,12 @@ def init_exchange(init_cluster, tmp_path):
 @pytest.fixture
 def start_exchange(init_exchange):
     return functools.partial(create_running_cluster, init_exchange)
+
+
+@pytest.fixture
+def desk(cluster):
+    """The test's module defines the fixture `cluster`."""
+    return RiskDesk(cluster)
 
 
 @pytest.fixture

@@ -9,7 +9,6 @@ import pytest
 
 from support.cluster import KESTREL, kill_nodes
 from support.recovery import start_new_generation
-from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
 
@@ -28,11 +27,6 @@ CONFLICTING_COMMANDS = [
 @pytest.fixture
 def cluster(start_exchange):
     return start_exchange(options=["--admins", 2])
-
-
-@pytest.fixture
-def desk(cluster):
-    return RiskDesk(cluster)
 
 
 def test_delayed_action_does_not_undo_a_later_one(desk):

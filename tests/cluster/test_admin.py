@@ -8,7 +8,6 @@ import pytest
 
 from kestrel_client import Canceled, Rejected, RejectReason, parse_price, soup
 from support.cluster import KESTREL
-from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, PRICE, SYMBOLS, open_session, send_login
 from support.waiting import wait_for_value
 
@@ -16,11 +15,6 @@ from support.waiting import wait_for_value
 @pytest.fixture
 def cluster(start_exchange):
     return start_exchange()
-
-
-@pytest.fixture
-def desk(cluster):
-    return RiskDesk(cluster)
 
 
 @pytest.mark.parametrize("action, expected_balance",

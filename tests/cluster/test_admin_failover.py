@@ -21,11 +21,6 @@ def cluster(start_exchange):
     return start_exchange(options=["--admins", 2])
 
 
-@pytest.fixture
-def desk(cluster):
-    return RiskDesk(cluster)
-
-
 def read_audit_files(node):
     return {path.name: path.read_text() for path in node.data_directory.glob("*.jsonl")}
 

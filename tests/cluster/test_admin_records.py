@@ -17,11 +17,6 @@ def cluster(start_exchange):
     return start_exchange(options=["--admins", 2])
 
 
-@pytest.fixture
-def desk(cluster):
-    return RiskDesk(cluster)
-
-
 def generate_reports(cluster, report_count, account_id=1, **options):
     session = open_session(cluster, account_id)
     session.generate_trade_reports(report_count, **options)

@@ -901,11 +901,16 @@ def test_next_logon_completes_cancel_on_disconnect_while_an_engine_is_down(proxi
     assert connection.skip_to_message(ExecType=4, ClOrdID="a")["Text"] == "system"
 
 
+def create_desk_login(cluster):
+    """Create a second login for account 1."""
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+
+
 def test_cancel_on_disconnect_covers_a_logon_without_an_end_marker(proxied_adapter):
     """The second Logon takes the order from another client, so the third must cancel it."""
     cluster = proxied_adapter.cluster
     set_cancel_on_disconnect(cluster, "true")
-    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    create_desk_login(cluster)
     connection = log_on(proxied_adapter)
     connection.enter_order("a")
     assert open_session(cluster, "DESK").restated_orders == {1: 10}
@@ -941,7 +946,7 @@ def test_logon_keeps_the_orders_of_a_session_without_cancel_on_disconnect(fix_ad
 def test_cancel_on_disconnect_spares_the_orders_that_another_login_has_taken(fix_adapter):
     cluster = fix_adapter.cluster
     set_cancel_on_disconnect(cluster, "true")
-    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    create_desk_login(cluster)
     connection = log_on(fix_adapter)
     connection.enter_order("a")
     connection.acknowledge_reports()
@@ -954,7 +959,7 @@ def test_cancel_on_disconnect_spares_the_orders_that_another_login_has_taken(fix
 def test_overdue_end_marker_spares_the_orders_that_no_disconnect_cancels(fix_adapter, has_takeover):
     cluster = fix_adapter.cluster
     set_cancel_on_disconnect(cluster, "true" if has_takeover else "false")
-    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    create_desk_login(cluster)
     connection = log_on(fix_adapter)
     connection.enter_order("a")
     if has_takeover:
@@ -995,7 +1000,7 @@ def make_restatement_filter(last_message_type):
 def test_slow_replay_spares_the_orders_of_an_unseen_takeover(proxied_adapter, last_message_type):
     cluster = proxied_adapter.cluster
     set_cancel_on_disconnect(cluster, "true")
-    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    create_desk_login(cluster)
     connection = log_on(proxied_adapter)
     connection.enter_order("a")
     assert open_session(cluster, "DESK").restated_orders == {1: 10}

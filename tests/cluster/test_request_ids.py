@@ -17,11 +17,6 @@ def cluster(start_exchange):
     return start_exchange(options=["--admins", 2])
 
 
-@pytest.fixture
-def desk(cluster):
-    return RiskDesk(cluster)
-
-
 def test_refusal_for_an_unknown_symbol_outlasts_its_addition(desk):
     commands = [f"{command} --request-id ticket-{index}" for index, command in enumerate([
         "account restrict 1 NEW", "account unrestrict 1 NEW",

@@ -81,7 +81,7 @@ class ClientSession {
   /// Makes the next on_poll fail over to `gateway_index`. See can_move_without_loss.
   void return_to_gateway(std::size_t gateway_index);
   /// Makes the next on_poll log out and stop. Wait first while has_pending_reductions. Returns
-  /// are_reductions_complete, and forgets the dropped ones.
+  /// are_reductions_complete, and clears the dropped ones.
   bool log_out();
 
   /// `bytes` may start or end inside a packet. Call flush or on_poll after a batch of input.

@@ -5,7 +5,7 @@
 
 namespace kestrel::admin {
 
-/// An uploaded CSV file. It remembers row numbers, so that the sequencer's refusal can name one.
+/// An uploaded CSV file. It stores row numbers, so that the sequencer's refusal can name one.
 class ImportFile {
  public:
   explicit ImportFile(const Call& call)

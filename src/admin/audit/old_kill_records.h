@@ -8,8 +8,8 @@
 #include "config/deployment.h"
 #include "io/http_router.h"
 
-// Readers of the two places where 0.3.1 and earlier put the kill records that no admin disk took:
-// a spool file in /dev/shm, and a fallback directory at each sequencer replica.
+// Readers of the two locations where 0.3.1 and earlier put the kill records that no admin disk
+// took: a spool file in /dev/shm, and a fallback directory at each sequencer replica.
 
 namespace kestrel::admin {
 

@@ -65,7 +65,7 @@ def format_time(offset_seconds=0):
 
 
 def wait_for_next_second():
-    """Return the current FIX time, once its whole seconds place it clearly after this call."""
+    """Return the current FIX time, once it is at least 0.5 s after this call despite truncation."""
     min_time = format_time(1.5)
     wait_until(lambda: format_time() >= min_time)
     return format_time()
@@ -225,8 +225,6 @@ class RawConnection:
     def receive_message(self):
         """Return None if the adapter has closed the connection."""
         while (message := self._read_message()) and message["MsgType"] == "1" and self.is_answering:
-            if message["TestReqID"].startswith("clock-"):
-                break
             self.answer_test_request(message)
         return message
 

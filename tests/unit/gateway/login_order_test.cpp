@@ -79,10 +79,10 @@ TEST_F(LoginTest, LoginThatWaitsForItsBarrierTakesTheAccountUnlessItHasClosed) {
   TestClient closed_client = connect_client(make_login("TRADER"));
   get_cluster().run_for(500ms);
   closed_client.disconnect();
-  TestClient loser = start_session("LARGE", 1);
+  TestClient displaced_client = start_session("LARGE", 1);
   TestClient owner = start_session("TRADER", 1);
   get_cluster().set_drop_filter({});
-  EXPECT_THAT(loser.receive_packets(500ms), ElementsAre("Z", "closed"));
+  EXPECT_THAT(displaced_client.receive_packets(500ms), ElementsAre("Z", "closed"));
   EXPECT_THAT(open_client.execute_requests(make_buy(1, 1)),
               ElementsAre("login 1", "event S", "accepted 1 1"));
   EXPECT_THAT(owner.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
