@@ -1,5 +1,6 @@
 """Tests that the audit record is true, complete and in order."""
 
+import itertools
 import json
 import os
 import pathlib
@@ -186,14 +187,16 @@ def test_rows_of_many_kills_with_long_reasons_are_recovered(start_exchange):
     wait_for_value(lambda: count_kill_rows(cluster), 0)
 
 
-@pytest.mark.parametrize("procedure", ["up", "backup", "new-generation"])
-@pytest.mark.parametrize("location", ["spool", "fallback"])
+@pytest.mark.parametrize("location, procedure", [
+    *itertools.product(["spool", "fallback"], ["up", "backup", "new-generation"]),
+    ("spool", "backup-and-spool")])
 def test_kill_record_of_an_earlier_release_is_kept(start_exchange, tmp_path, location, procedure):
     cluster = start_exchange()
     path = store_kill_as_earlier_release(cluster, location)
-    if procedure == "backup":
+    if procedure.startswith("backup"):
         cluster.run_command("backup", tmp_path / "backup")
-        path.unlink()
+        if procedure == "backup":
+            path.unlink()
         restore_backup(cluster, tmp_path / "backup")
     elif procedure == "new-generation":
         start_new_generation(cluster, "--generation=1")

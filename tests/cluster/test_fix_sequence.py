@@ -12,11 +12,12 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, log_on, log_on_with_reset, make_cancel, make_mass_cancel,
-                         make_order, make_status_request, sell_single_shares)
+from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
+                         make_mass_cancel, make_order, make_status_request, pause_adapter,
+                         sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import wait_until
+from support.waiting import sleep_until, wait_until
 
 
 def open_gap(connection, size=1):
@@ -266,6 +267,18 @@ def test_repeated_reports_wait_for_the_reader_and_keep_their_order(fix_adapter):
     expect_all_trades(log_on_with_reset(fix_adapter), trade_count)
 
 
+def test_order_survives_a_slow_read_of_repeated_reports(fix_adapter):
+    for account_id in (1, 2):
+        RiskDesk(fix_adapter.cluster).apply_action("account deposit", account_id, 9_000_000)
+    connection = log_on_with_repeated_trades(fix_adapter, 80_000)
+    connection.send_message(make_order("b"))
+    connection.send_message(make_cancel("c", "b"))
+    start_time = time.monotonic()
+    while (report := connection.receive_message())["ClOrdID"] == "a":
+        sleep_until(start_time + int(report["CumQty"]) / 5000)  # Longer than a request may wait.
+    assert (report["ExecType"], report.get("Text")) == ("0", None)
+
+
 @pytest.mark.parametrize("has_second_reset", [False, True])
 def test_requests_take_effect_before_repeated_reports_are_read(fix_adapter, has_second_reset):
     def fetch_open_order_count():
@@ -306,6 +319,22 @@ def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):
     connection.wait_until_recovered()
     connection.log_out()
     log_on_with_reset(fix_adapter).wait_until_recovered()
+
+
+def test_pause_of_the_adapter_counts_as_neither_silence_nor_clock_skew(fix_adapter):
+    """The simulator's pause does not reach the event loop, which reads the clocks."""
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    silent_connection = RawConnection(fix_adapter, login=2).send_logon(HeartBtInt=1)
+    silent_connection.is_answering = False
+    silent_connection.expect_message(MsgType="A")
+    with pause_adapter(fix_adapter):
+        connection.send_message(dict(SendingTime=format_time(-118)) | make_cancel("b", "a"))
+        time.sleep(4)  # The message is then older than the limit of 120 s.
+    assert silent_connection.receive_message()["MsgType"] != "5"
+    silent_connection.send_message(dict(MsgType=1, TestReqID="alive"))
+    silent_connection.skip_to_message(TestReqID="alive")
+    connection.expect_message(ExecType=4, ClOrdID="b")
 
 
 def test_reject_is_resent(fix_adapter):

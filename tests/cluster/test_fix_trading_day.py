@@ -101,10 +101,15 @@ def send_order(connection, client_order_id, clock_offset=0):
     return connection.skip_to_message(ClOrdID=client_order_id)
 
 
-def wait_for_accepted_order(connection):
+def wait_for_accepted_order(connection, allowed_reasons=("market_closed", "stale_order")):
     """Orders are refused until the connection has read and answered the day's TestRequest."""
+    def try_order():
+        report = send_order(connection, f"probe{connection.next_number}")
+        assert report["ExecType"] == "0" or report["Text"].startswith(allowed_reasons), report
+        return report["ExecType"] == "0"
+
     connection.is_answering = True
-    wait_until(lambda: send_order(connection, f"probe{connection.next_number}")["ExecType"] == "0")
+    wait_until(try_order)
 
 
 def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
@@ -152,10 +157,11 @@ def test_stored_client_order_id_gets_no_answer_while_the_day_is_unknown(fix_adap
         connection.expect_message(MsgType="j", BusinessRejectRefID="a", BusinessRejectReason=4)
 
 
-@pytest.mark.parametrize("clock_offset", [-100, 0, 100])
+@pytest.mark.parametrize("clock_offset, has_later_order",
+                         [(0, False), (-100, True), (0, True), (100, True)])
 @pytest.mark.parametrize("variant", ["connect_during_pause", "logon_during_pause", "logged_on"])
 def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter, cluster, variant,
-                                                                    clock_offset):
+                                                                    clock_offset, has_later_order):
     observer = open_session(cluster, 2)
     if variant == "logged_on":
         connection = log_on_before_roll(fix_adapter)
@@ -170,9 +176,14 @@ def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter,
             connection.send_logon(SendingTime=format_precise_time(clock_offset))
         connection.send_message(add_sending_time(make_order("before_roll"), clock_offset))
         roll_day(cluster, observer)
+        if has_later_order:  # The adapter reads both orders at once.
+            connection.send_message(add_sending_time(make_order("after_roll"), clock_offset))
     connection.is_answering = True
     assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
-    wait_for_accepted_order(connection)
+    if variant == "logged_on":
+        wait_for_accepted_order(connection)
+    else:  # The Logon answer has confirmed the day.
+        check_fields(send_order(connection, "after_logon", clock_offset), dict(ExecType=0))
 
 
 def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_adapter, cluster):
@@ -192,7 +203,7 @@ def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_ada
         gateway.resume()
     for _ in range(order_count):
         assert connection.skip_to_message(MsgType=8)["ExecType"] == "8"
-    wait_for_accepted_order(connection)
+    wait_for_accepted_order(connection, allowed_reasons="")  # The gateway may still be catching up.
 
 
 @pytest.mark.parametrize("first_offset, second_offset", [(0, 0), (100, -100), (-100, 100)])
@@ -351,19 +362,24 @@ def check_resend_after_state_loss(fix_adapter, login):
         connection.expect_message(ExecType=8, OrdRejReason=6)
 
 
+# The adapter's margin is 1 s. Whole seconds can hide a further 1 s of the resend's age.
+@pytest.mark.parametrize("format_clock, age_seconds", [(format_precise_time, 1.5),
+                                                       (format_time, 3)])
 @pytest.mark.parametrize("restart", [None, *RESTART_FUNCTIONS])
-def test_stale_resend_uses_no_client_order_id_after_an_ouch_order(fix_adapter, cluster, restart):
+def test_stale_resend_uses_no_client_order_id_after_an_ouch_order(fix_adapter, cluster, restart,
+                                                                  format_clock, age_seconds):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     connection.log_out()
-    first_time = format_time(-3)  # Both this and the resend's SendingTime are truncated.
+    first_time = format_clock(-age_seconds)
     roll_day(cluster, open_session(cluster, 2))
     if restart:
         restart(cluster)
     open_session(cluster).enter_order(1)
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType="D")
-    connection.send_message(dict(PossDupFlag="Y", OrigSendingTime=first_time) | make_order("a"))
+    header = dict(PossDupFlag="Y", SendingTime=format_clock(0), OrigSendingTime=first_time)
+    connection.send_message(header | make_order("a"))
     connection.expect_message(ExecType=8)
     connection.enter_order("a")
 

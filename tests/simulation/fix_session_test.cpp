@@ -196,7 +196,7 @@ std::uint64_t find_ordinary_seed() {
 class FixSessionTest : public testing::Test {
  protected:
   /// Each Trade of an order with these fields has 3 KB, so 1,400 exceed kReportPauseSize.
-  static constexpr int kBacklogTradeCount = 5000;
+  static constexpr int kBacklogTradeCount = 8000;
   const Message large_order_fields_{{Tag::kOrderQty, std::to_string(kBacklogTradeCount + 1)},
                                     {Tag::kSecondaryClOrdId, std::string(3000, 'x')}};
   const Message reset_fields_{{Tag::kResetSeqNumFlag, "Y"}};
@@ -457,7 +457,7 @@ TEST_F(FixSessionTest, OrderSurvivesASlowReadOfRepeatedReports) {
 }
 
 TEST_F(FixSessionTest, RequestsPauseWhileTheirAnswersQueueBehindMissedTrades) {
-  constexpr int kRequestCount = 4000;
+  constexpr int kRequestCount = 8000;
   log_on_with_missed_trades();
   for (int count = 0; count < kRequestCount; ++count) {
     client_.send_message(make_request("H", "a"));
@@ -479,7 +479,7 @@ class MissedTradesTest : public FixSessionTest,
 
 TEST_P(MissedTradesTest, OrderEntersBeforeTheyAreRead) {
   const auto [has_resend, idle_duration] = GetParam();
-  const int received_count = has_resend ? 2000 : 0;
+  const int received_count = has_resend ? 3000 : 0;
   client_.log_on();
   client_.enter_order("a", large_order_fields_);
   sell_single_shares(received_count);

@@ -182,6 +182,19 @@ TEST_F(DayConfirmerTest, ResendIsStaleIfItIsOlderThanTheDay) {
   }
 }
 
+TEST_F(DayConfirmerTest, TimesCenturiesApartDoNotOverflowTheAgeOfAResend) {
+  log_on(1);
+  finish_recovery();
+  for (const std::string year : {"0001", "1500", "1700", "1970", "2000", "2300", "2600", "9999"}) {
+    const std::string time = year + "0101-00:00:00";
+    const auto expected_day = year <= "2000" ? kStale : 2;
+    EXPECT_EQ(find_day(2, {{Tag::kPossResend, "Y"}, {Tag::kTransactTime, time}}), expected_day)
+        << time;
+    EXPECT_EQ(find_day(2, {{Tag::kPossDupFlag, "Y"}, {Tag::kOrigSendingTime, time}}), expected_day)
+        << time;
+  }
+}
+
 TEST_F(DayConfirmerTest, AgeOfTheDayDependsOnNoWallClock) {
   log_on(1);
   finish_recovery();
