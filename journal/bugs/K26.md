@@ -14,6 +14,6 @@ Fix: A login now waits for a read barrier, and is dropped if its peer has closed
 still runs, for the sake of that cancel; its orders are rejected.
 
 Test: `LoginTest.ClosedConnectionTakesNoAccount`, where the owner got End of Session, and
-`TcpServerTest.ReportsTheAgeOfInputAndACloseBehindIt`.
+`TcpServerTest.ReportsACloseBehindUnreadInput`.
 
 Cost: A client that half-closes its connection before Login Accepted, and has sent no cancel, gets no session.

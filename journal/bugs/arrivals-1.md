@@ -1,6 +1,7 @@
 # arrivals-1: a login after a gateway's pause was dated at the pause's start and got End of Session
 
 Status: fixed. No release had it.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -15,7 +16,7 @@ waiting order then ended both sessions. So a login with early requests and an in
 and takes no account.
 
 Test: `test_next_login_on_an_older_connection_gets_the_account` and
-`test_undated_login_with_an_order_is_closed_and_takes_no_account` fail without the fix.
+`test_closed_login_at_a_paused_gateway_takes_no_account`.
 
 Cost: A refusal takes a second round trip. An earlier login without requests wins if its client sent a heartbeat to the
 paused gateway after the later login.

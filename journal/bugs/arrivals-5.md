@@ -24,7 +24,7 @@ unrequested Rejected `stale_epoch` with UserRefNum 0 is not in the protocol of 2
 20511 failed on it.
 
 Test: `SupersededAccountTest.OrderAfterTheMoveIsRejected` fails without the fix.
-`LoginTest.SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept` checks the wait.
+`NumberedLoginTest.SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept` checks the wait.
 `test_superseded_account_rejects_an_order_in_a_new_generation` and `InheritedDayTest` fail without the part for a new
 generation.
 

@@ -1,7 +1,7 @@
 # clock-offset-overflow: SendingTimes a century apart overflowed the FIX adapter's clock offset
 
 Status: fixed.
-[Confirmed days](../fix-trading-days.md) have since replaced `ArrivalEstimator` and its tests.
+[Confirmed days](../fix-trading-days.md) have since replaced this fix.
 
 Found by: a model, by reading.
 
@@ -13,6 +13,6 @@ Fix: No offset falls below that of the current message. So each is the differenc
 all that the parser accepts, and the adapter's clock. No other expression in the file accumulates, and none exceeds
 240 years, of the 292 that fit.
 
-Test: `ArrivalEstimatorTest.SendingTimesACenturyApartDoNotOverflowTheOffset` fails without the fix.
+Test: `DayConfirmerTest.TimesCenturiesApartDoNotOverflowTheAgeOfAResend`.
 
 Cost: None.

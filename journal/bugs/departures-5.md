@@ -12,6 +12,6 @@ overstated the age, so `check_overtaken_login` passed.
 
 Fix: 0.3.0 reports an age only within 100 ms of log time. [renewals-1](renewals-1.md) removed the cause.
 
-Test: `SequencerTest.LogTimeJumpIsNotReportedAsGrantAge` fails without the fix.
+Test: `LegacyLoginTest.LogTimeJumpIsNotReportedAsGrantAge` fails without the fix.
 
 Cost: 0.3.0 has arrivals-6.

@@ -1,6 +1,7 @@
 # grants-1: an order that an `IFEPOCH` login had declared dead went live
 
 Status: fixed. No release had it.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -13,7 +14,7 @@ Fix: Every login sends a `LoginAcquireRequest` with its true age, and is recorde
 grants-6: the later arrival gets the account, and for the other login it has moved. A conditional login supersedes only
 a login with early requests, so that the FIX adapter's drain of cancels does not end a standby's waiting logon.
 
-Test: `LoginOrderTest.OrderThatAConditionalLoginDeclaredDeadStaysDead`; without the fix the order is accepted.
+Test: `LoginOrderTest.ConditionalLoginYieldsToAWaitingLogin`, where the order gets `unavailable`.
 
 Cost: A new message type in the sequencer's log, of 48 bytes instead of 24, and 54 bytes for each account in its
 checkpoint.

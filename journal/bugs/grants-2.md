@@ -1,6 +1,7 @@
 # grants-2: two waiting logins at one gateway took the account from a later login
 
 Status: fixed.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -13,6 +14,7 @@ an age of 0.
 Fix: Each claim keeps its arrival time. A gateway orders its own logins by it, and the sequencer those of different
 gateways.
 
-Test: `LoginOrderTest.EveryEarlierLoginGetsEndOfSession`; without the fix the later session ends.
+Test: `LoginOrderTest.OnlyTheHighestEpochOfOverlappingLoginsSurvives` and
+`NumberedLoginTest.LowerNumberNeverTakesTheAccount`. A plain login that still waits may now win.
 
 Cost: None.

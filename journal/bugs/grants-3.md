@@ -1,6 +1,7 @@
 # grants-3: a library repeated its superseded login, and ended the later session
 
 Status: fixed. No release had it.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -12,6 +13,6 @@ Cause: The gateway closed a superseded login without End of Session.
 Fix: It is treated like any session whose account has moved. So a login of several accounts also keeps the others,
 instead of taking them and closing.
 
-Test: `LoginTest.WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin`, which had required the close.
+Test: `NumberedLoginTest.LowerNumberNeverTakesTheAccount` requires End of Session.
 
 Cost: A client stops if its login is wrongly dated before another; docs/protocol.md gives the limits of the estimate.

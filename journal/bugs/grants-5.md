@@ -1,6 +1,7 @@
 # grants-5: an earlier login with a cancel made the sequencer refuse a later login
 
 Status: fixed. No release had it.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -12,7 +13,7 @@ Fix: The age is always true, and the exemption is a flag. Only a login whose con
 client learns from End of Session that its account has moved, so it no longer matters whether its cancel is beyond the 4
 KiB that the gateway has read.
 
-Test: `LoginOrderTest.LaterOfTwoWaitingLoginsKeepsItsOrders` and `EveryEarlierLoginGetsEndOfSession` fail without the
-fix. `CancelOfAClosedConnectionPassesALaterLogin` checks the exemption.
+Test: `LoginOrderTest.OnlyTheHighestEpochOfOverlappingLoginsSurvives` and
+`CancelBeforeADisconnectOrALogoutPassesALaterLogin`.
 
 Cost: A superseded, connected login's cancel has no effect. The later session's restatement shows the order.

@@ -1,6 +1,7 @@
 # handovers-1: a login that was sent after a gateway's pause was dated by its connect
 
 Status: fixed. No release had it.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester of the fix of [views-3](views-3.md), which caused it.
 
@@ -11,6 +12,6 @@ Cause: Every late accept counted as a wait of the login, even with an empty sock
 
 Fix: No input is older than an accept that found none.
 
-Test: `LoginTest.LoginThatFollowsALateAcceptKeepsItsOrder` fails without the fix.
+Test: `LoginTest.LoginOnAnIdleConnectionKeepsItsOrder`.
 
 Cost: One system call for each connection.

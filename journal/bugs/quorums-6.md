@@ -14,6 +14,6 @@ Fix: The sequencer records the epoch of each account's newest session (`SessionE
 login with that. A gateway refuses one only for another session.
 
 Test: `test_conditional_login_ignores_epochs_without_a_session` and
-`SequencerTest.OnlyAnotherSessionFailsAConditionalLogin` fail without the fix.
+`ConditionalLoginTest.OnlyAnotherSessionFailsTheEpochCondition` fail without the fix.
 
 Cost: 12 bytes of the sequencer's checkpoint for each account that has logged in.

@@ -2,6 +2,7 @@
 
 Status: fixed. It was what remained of [departures-5](departures-5.md). The earlier login can still take the account,
 without its orders ([grants-6](grants-6.md)).
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester of the login fixes.
 
@@ -16,7 +17,8 @@ from the age of its last grant. An age is thus a sum of intervals, each on one l
 rejected: the next window reports the age of the grant before it.
 
 Test: `test_omitted_order_stays_dead_across_a_sequencer_leader_change` and
-`LoginTest.EndMarkerBeforeASequencerRestartKeepsItsOrdersDead` fail without the fix. `LoginAgeTest` checks the ages.
+`LoginTest.EndMarkerBeforeAnotherGrantOrASequencerRestartKeepsItsOrdersDead`. `LegacyLoginAgeTest` checks the ages,
+which stored logs still need.
 
 Cost: The rule starts at `RuleVersion::kViewGaps`, so `replica.state` has version 4 and the protocol between nodes
 version 5. If two logins wait through a leader

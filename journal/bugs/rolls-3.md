@@ -1,7 +1,7 @@
 # rolls-3: a FIX order that waited in a tunnel entered the next day
 
 Status: fixed.
-[Confirmed days](../fix-trading-days.md) have since replaced `ArrivalEstimator` and its tests.
+[Confirmed days](../fix-trading-days.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -16,8 +16,7 @@ not the adapter paused. The reference expires after two windows of a minute, for
 s below its predecessor's discards it at once, because only a clock step causes that. A first attempt without this rule
 rejected a new day's order in an existing test.
 
-Test: `test_order_that_waits_in_the_network_does_not_enter_the_next_day`, with three clock offsets, and the
-`NetworkDelay` cases of `ArrivalEstimatorTest` fail without the fix.
+Test: `test_only_the_heartbeat_separates_the_orders_of_two_days`, with three pairs of clock offsets.
 
 Cost: Any other backward step of the client's clock counts as a delay until the reference expires. A delay that every
 message has had since the Logon, or for a minute, cannot be told from a slow clock. With whole seconds, up to 2 s of a

@@ -1,6 +1,7 @@
 # rolls-5: with whole seconds, a burst before the roll made the opening FIX orders stale
 
 Status: fixed
+[Confirmed days](../fix-trading-days.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -13,6 +14,6 @@ late.
 Fix: Such a read counts only if the socket has not been empty for 100 ms. The rule of [rolls-3](rolls-3.md) covers other
 waits in the client's send buffer.
 
-Test: `BurstThatIsReadAtOnceIsNoBacklog` fails without the fix.
+Test: `DayConfirmerTest.OrderHasTheDayOfItsSendingWhateverTheClocksAndDelays`.
 
 Cost: None. A client with whole seconds can still get `stale_order` in a day's first 2 s after a real backlog.

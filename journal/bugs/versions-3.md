@@ -1,7 +1,7 @@
 # versions-3: an order that waited in a paused FIX adapter's socket entered the next day
 
 Status: fixed. [rolls-2](rolls-2.md), [rolls-3](rolls-3.md) and [rolls-5](rolls-5.md) have since changed the rule.
-[Confirmed days](../fix-trading-days.md) have since replaced `ArrivalEstimator` and its tests.
+[Confirmed days](../fix-trading-days.md) have since replaced this fix.
 
 Found by: a model tester.
 
@@ -17,8 +17,8 @@ does not suffice, because a later segment overwrites it. So a read's last messag
 clock, and SendingTime less that offset dates the others. The connect time stands for the roll only without a
 DayStartTime.
 
-Test: The nine cases of `test_order_that_waits_in_the_socket_does_not_enter_the_next_day`, with slow, exact and fast
-clocks, fail without the fix. `ArrivalEstimatorTest` and `DayStartTimeOfAFastGatewayClockIsCorrected` cover the rules.
+Test: `test_order_that_waits_in_the_socket_does_not_enter_the_next_day`, with slow, exact and fast clocks, and
+`OrderTrackerTest.DayStartTimeOfAFastGatewayClockIsCorrected`.
 
 Cost: One system call per read, and one per connection and round. If input is unread across a roll, a request from the
 day's first 2 ms can get `stale_order`, or from its first 2 s if SendingTime has no fraction. A step of the client's

@@ -1,6 +1,7 @@
 # views-1: a grant's age revived an order whose login was dated too late
 
 Status: fixed (also views-2). No release had it.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: a model tester of the fix of [arrivals-6](arrivals-6.md), which caused it.
 
@@ -13,7 +14,8 @@ ignores pauses that ended over a second ago, and the kernel counts a connection'
 
 Fix: That comparison uses the time at which the connection began or last had no unread input, less 10 ms.
 
-Test: `LoginTest.OrderOnAConnectionThatMayPrecedeAnotherGrantStaysDead` fails without the fix.
+Test: `LoginOrderTest.OrderBehindAnUnreadLoginStaysDead` and
+`LoginTest.GatewayThatLagsBehindThePreviousLoginRefusesOnlyEarlyOrders`.
 
 Cost: More of what remains of arrivals-6: a delayed login with an order is closed if its connection, less those 10 ms,
 precedes a grant that the gateway had not seen.

@@ -1,6 +1,7 @@
 # waiting-login: a login that waited for its credentials took the account from a later login
 
 Status: fixed. The fix of desk-2 had introduced it, and no release had it. grants-1 to grants-6 revise this fix.
+[Logins in log order](../gateway-logins.md) have since replaced this fix.
 
 Found by: two model testers. The unchanged outside audit also failed, with single faults.
 
@@ -17,7 +18,7 @@ need to agree. The guard compares with the last login's grant. A login with a ca
 for the sake of that cancel. After a restart of the whole sequencer group the log time jumps, so a waiting login then
 wins as before; the guard uses sequences, and still holds.
 
-Test: `LoginTest.WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin`, `TradeDuringAWaitingLoginKeepsItsOrders` and
-`SequencerTest.LoginThatHasWaitedYieldsToALaterOne`; without the fix the later session ends, and the order is refused.
+Test: `LoginTest.LoginThatWaitsForItsBarrierTakesTheAccountUnlessItHasClosed`, `TradeDuringAWaitingLoginKeepsItsOrders`,
+and for stored logs `LegacyLoginTest.LoginThatHasWaitedYieldsToALaterOne`.
 
 Cost: 20 bytes for each account in the sequencer's checkpoint, in a section that logs of earlier releases never produce.

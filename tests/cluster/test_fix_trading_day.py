@@ -289,6 +289,25 @@ def test_order_that_waits_with_its_logon_does_not_enter_the_next_day(fix_adapter
     check_fields(send_order(connection, "a", clock_offset), dict(ExecType=0))
 
 
+def test_backlog_since_the_logon_does_not_make_the_next_day_stale(fix_adapter, cluster):
+    def try_order():
+        client_order_id = f"order{connection.next_number}"
+        connection.socket.sendall(encode_backlog()
+                                  + connection.encode_message(make_order(client_order_id)))
+        return connection.skip_to_message(ClOrdID=client_order_id)["ExecType"] == "0"
+
+    def encode_backlog():
+        return b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(300))
+
+    with pause_adapter(fix_adapter):  # The first read fills the buffer.
+        connection = RawConnection(fix_adapter)
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.send_logon().socket.sendall(encode_backlog())
+    wait_until(try_order)
+    roll_day(cluster, open_session(cluster, 2))
+    wait_until(try_order)
+
+
 def test_quickfix_initiator_trades_across_a_roll(fix_adapter, cluster):
     initiator = fix_adapter.start_initiator().wait_for_logon()
     initiator.enter_order("a")
