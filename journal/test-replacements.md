@@ -176,3 +176,49 @@ Model testers that wrote none of the changes judged them from the differences.
 | The simulator's `limit_checker.cpp` counts messages before a raised limit against the larger bucket | As strict for a constant or lowered limit; looser after a raise than records-5 requires. `LimitCheckerTest` now pins the reviewer's bound |
 | `check-mutants` runs each seed in its own process | As strict for detection. A seed that crashes a mutant no longer fails the run |
 | `SupersededAccountTest` replaces the expected failure of arrivals-5 | Stricter. Like the old one, it accepts any wrong answer as the expected failure |
+
+## Changes since 1d88627
+
+A model that wrote none of the changes read the differences in `tests`, `clients/python/tests`, `tools/checker`, `models`
+and `scripts`. No mutant or model case was deleted, and no seed count or recorded digest changed. It read the
+re-anchored mutants, but did not run them. No restored test found a defect in the product.
+
+### Weaker, and restored
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| The fuzzer's finding `restated-order-id-zero` has no grant packet | Its crash: the client stopped at the login, so the input passed without the fix | A shorter input with a grant, which crashes without the fix. Adding grants to the old one did not suffice |
+| FIX flow control moved to simulated time, with 5,000 Trades and 4,000 requests | Defects of the larger backlogs | 8,000 of each, and the cluster test with 80,000 repeated Trades |
+| The FIX adapter was paused only in the simulator | An event loop that takes its own pause for silence or clock skew | `test_pause_of_the_adapter_counts_as_neither_silence_nor_clock_skew` |
+| No order followed the one that waits in the socket across a roll, and any refusal was allowed afterwards | A later order that confirms the day of an earlier one; a stale order after the Logon answer | That case, the allowed reasons, and an immediate New |
+| The test of rolls-2 was deleted | A client whose input never drains, and stays unconfirmed | Unchanged |
+| The test of clock-offset-overflow was deleted | An overflow in the age of a resend | `TimesCenturiesApartDoNotOverflowTheAgeOfAResend` |
+| No backup was restored beside its spool | A kill that is recorded twice | The case `backup-and-spool` |
+
+### Weaker, because the rule changed
+
+| Change | What holds instead |
+|---|---|
+| A plain login that still waits may take the account from a later one | A closed or lower-numbered login never does, and one after another's Login Accepted wins. The simulator and the audit check this on every history |
+| An early order of overlapping logins gets `unavailable`, where the later login's was accepted | It is never live, the session stays open, and a login without a conflict keeps its order |
+| The history checker lets no other session's end marker close an early order | The simulator requires a conflict if another login began after its arrival. The libraries send no early orders, so the bench's check is unchanged |
+| `ClientView` accepts Unknown for a live order | Only if it was unanswered, the grant shows another client, and Open follows at once |
+| A filter of an interrupted takeover cancels nothing | It selects no later order, and `log_out` fails |
+| A moved account that the client does not use allows the automatic return | The return is a reconnect, which cannot take that account |
+| A FIX order after a roll is refused until the Heartbeat, or before the Logon answer in the day's first 120 s | No order from before the close enters, with any clock, and none after the Heartbeat is stale |
+| A FIX resend that may be a duplicate frees its ClOrdID only if it precedes the open by 1 s, or by 2 s with whole seconds. Its test's age rose from 1–2 s to 3 s | The margin is safe for an order in transit at the open. A new case has 1.5 s, with milliseconds |
+| FIX tests acknowledge their reports before a crash | Others require that each unacknowledged report repeats |
+| K5's test expects `history_unavailable` | The loss remains, and is reported |
+
+### As strict or stricter
+
+| Change | Judgment |
+|---|---|
+| `released_log_test` hashes a flattened state | The digests are the recorded ones, and those of 1d88627 preceded the format change. Every seventh state must also convert back exactly |
+| Cancels at the reserve price are credited in histories with bands | Stricter: a band now has its own reason |
+| The history checker no longer gives an earlier day's execution to another client's order with its id | It removes a false finding; the execution is still checked against its trade |
+| Late logins are modelled by unread input instead of ages; `SupersededAccountTest` and `RefusedAccountTest` use a refused reconnect | The same assertions |
+| Unnamed day commands, the kill's row, refused FIX Logons, and the expected failures that now pass | Stricter |
+| The simulator and the audit draw new faults and logins | Every earlier required counter is still required |
+| `scripts/test` runs in stages | It runs every earlier check, and the ASan unit tests. The four disabled clang-tidy checks were not in version 19's `bugprone-*` |
+| Passes of the models, clang-tidy and the mutants are cached | Each key has the script, commands, sources, generated files and Debian packages. No test result of `scripts/test` is cached |
