@@ -12,6 +12,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Exposure counters](exposure-counters.md)
 - [Holds for an account at its limit](holds.md)
 - [The gateway's structure](gateway-structure.md)
+- [The sequencer orders logins](login-order.md)
+- [Logins at the gateway, without clocks](gateway-logins.md)
 - [When a control is confirmed](controls.md)
 - [Exact request ids](request-ids.md)
 
@@ -27,8 +29,12 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 - [Client recovery after a move](client-recovery.md)
 - [Client sessions: plain clients, fairness and idle cost](client-sessions.md)
+- [Numbered logins in the client libraries](library-logins.md)
+- [Live reports during a plain client's replay](plain-replay.md)
 - [FIX adapter: exactly once across restarts](fix-adapter.md)
 - [FIX: the dictionary, trading days and slices](fix-conformance.md)
+- [FIX sessions: explicit acknowledgments, an own session layer, and simulation](fix-sessions.md)
+- [FIX: the trading day of a request](fix-trading-days.md)
 
 ## Replication and channels
 
@@ -54,6 +60,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The trade journal as files of fixed ranges](journal-files.md)
 - [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
 - [A trade report in 83 ns](sequencer-scale.md)
+- [Partitioning the sequencer](partitioning.md)
 - [Bounded steps in the sequencer](sequencer-steps.md)
 - [Catch-up and logins must not delay other accounts](replay-isolation.md)
 - [Account services that stayed behind](service-catch-up.md)
@@ -76,6 +83,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 ## Evidence
 
 - [Simulation and mutants](simulation.md)
+- [Two gates, and what a check costs](test-gates.md)
 - [The history checker](history-checker.md)
 - [Independent audit](audit.md)
 - [Tests and checker rules that were replaced](test-replacements.md)
@@ -93,6 +101,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Defaults, imports and backups](operator-defaults.md)
 - [Administration](administration.md)
 - [HTTP limits, the kill switch's paths and the audit record](admin-availability.md)
+- [Ordering the risk desk's actions](action-order.md)
+- [A kill's audit row](kill-audit-rows.md)
 - [Config, genesis and CSV files](config-files.md)
 - [Starting and stopping nodes](process-control.md)
 - [Packaging and monitoring checks](packaging.md)

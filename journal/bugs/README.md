@@ -6,58 +6,40 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Open
 
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [departures-6](departures-6.md): a closed connection's Logout gets the client's next login closed
-- [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
-- [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
-- [K9](K9.md): an order executed long after its 1 s deadline
-- [K18](K18.md): Timestamps stand still after every clock of a group was ahead
+- [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
-- [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
-- [references-2](references-2.md): a stopped C++ client refuses `cancel_orders` directly after `move_to_gateway`
-- [references-3](references-3.md): the FIX adapter applies an expired imported order's cancel to the next day's order
-- [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 
 ## Partly fixed
 
-- [archives-1](archives-1.md): after retention, a new generation listed no voided execution
-- [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
-- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
-- [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
-- [backlogs-1](backlogs-1.md): an inexact SendingTime got a new day's first FIX orders rejected
-- [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day
-- [clients-7](clients-7.md): a C++ cursor that was stored in `on_executed` repeated executions after a new generation
-- [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
-- [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
-- [forward-clock-step](forward-clock-step.md): a forward step of a FIX client's clock hid a wait across a day roll
-- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
-- [heartbeats-4](heartbeats-4.md): a reset repeated the reports of a FIX session that had ended cleanly
-- [initiators-4](initiators-4.md): the automatic return and a failover took back an account that another login had
-- [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
-- [K11](K11.md): a gateway approved orders while it lacked events
-- [K15](K15.md): a repeated day roll granted the day's credit again
-- [K16](K16.md): a kill could apply twice after its id had expired
-- [K17](K17.md): the audit record could lack an action or its outcome
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
-- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
+
+## Inherent limits
+
+- [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
+- [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
+- [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
+- [K9](K9.md): an order executed long after its 1 s deadline
+- [K11](K11.md): a gateway approved orders while it lacked events
+- [K16](K16.md): a kill could apply twice after its id had expired
+- [K18](K18.md): Timestamps stand still after every clock of a group was ahead
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
-- [overdue-1](overdue-1.md): a FIX Logon with a long replay canceled the orders that another login had taken
+
+## Only with data of an earlier release
+
+- [archives-1](archives-1.md): after retention, a new generation listed no voided execution
+- [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
 - [replication-9](replication-9.md): a marker older than its data directory erased acked orders
-- [resends-2](resends-2.md): a repeated FIX Logon with ResetSeqNumFlag lost the missed Trades
-- [sides-1](sides-1.md): a Mass Cancel from before End of Session canceled the other login's later orders
-- [sides-4](sides-4.md): a confirmed Modify was sent again, and undid another login's Modify
-- [sides-6](sides-6.md): an expired order's cancel was applied to a later order with the same id and terms
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
-- [upgrades-3](upgrades-3.md): a rerun of the day roll granted the balances again in three cases
+- [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 - [upgrades-11](upgrades-11.md): after the upgrade, the repeat of an applied import could exit with 1
-- [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 
 ## Fixed
 
@@ -74,19 +56,26 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
 - [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
+- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
+- [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
+- [backlogs-1](backlogs-1.md): an inexact SendingTime got a new day's first FIX orders rejected
 - [backlogs-3](backlogs-3.md): a FIX order got `unavailable` while repeated reports were read slowly
+- [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day
 - [backlogs-5](backlogs-5.md): a backup waited silently during a change of the admin token
+- [band-cancel-reason](band-cancel-reason.md): a cancel by a new price band had the reason of a balance reservation
 - [bench-slow-heartbeats](bench-slow-heartbeats.md): the load's idle sessions failed over between two heartbeats
 - [bounded-time-overflow](bounded-time-overflow.md): a faulty replica's log time overflowed a later addition
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
+- [busy-plain-login](busy-plain-login.md): a busy account's plain client could never complete a login
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded
 - [clients-3](clients-3.md): the automatic return left a working session for a gateway where no login could complete
+- [clients-7](clients-7.md): a C++ cursor that was stored in `on_executed` repeated executions after a new generation
 - [clients-8](clients-8.md): after an interrupted restatement, a resolution counted executions twice
 - [clients-9](clients-9.md): a client that did not read made a gateway allocate gigabytes
 - [clients-10](clients-10.md): a resent Replace got a Canceled for shares that had executed
@@ -123,6 +112,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [console-6](console-6.md): frozen figures looked live
 - [console-7](console-7.md): audit rows were misdated or missing
 - [console-8](console-8.md): smaller faults of the console
+- [console-details](console-details.md): five small faults of the console
+- [console-retries](console-retries.md): the console sent withdrawals that nobody had confirmed, and listed actions out of order
 - [core-1](core-1.md): `account show` took `reserved` from an engine replica that had lost its leader
 - [core-2](core-2.md): reports of yesterday's order followed System Event `S`
 - [core-3](core-3.md): orders sent on System Event `S` got `market_closed`
@@ -135,6 +126,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [departures-2](departures-2.md): an expired login of a closed connection ended a live session
 - [departures-4](departures-4.md): `IFEPOCH` was refused after its own session renewed the epoch
 - [departures-5](departures-5.md): a leader change let a dead order go live
+- [departures-6](departures-6.md): a closed connection's Logout gets the client's next login closed
 - [departures-7](departures-7.md): a Restated query released the reject of a live order
 - [desk-2](desk-2.md): a replaced password or a disabled login opened a session
 - [desk-4](desk-4.md): an action that exited with 1 applied later, and its repeat got another outcome
@@ -154,12 +146,15 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [desk-19](desk-19.md): a 2.4 MB upload occupied an admin node for minutes
 - [desk-22](desk-22.md): retries during an engine outage disabled the kill switch on every admin node
 - [desk-24](desk-24.md): queries and exports succeeded with stale state, or with no rows
+- [disabled-login-message](disabled-login-message.md): a disabled login was told that another login had taken its accounts
 - [drains-1](drains-1.md): stopping the FIX adapter dropped the held cancel of a connected client
 - [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
 - [exclusions-1](exclusions-1.md): a rejected Mass Cancel canceled another login's orders at a later `move_to_gateway`
 - [exclusions-2](exclusions-2.md): `log_out` reported success while a Modify that reverted another was unapplied
 - [exclusions-3](exclusions-3.md): a plain session's order for an excluded account without an owner got no reply
 - [exclusions-4](exclusions-4.md): a closed login with over 4 KiB behind it lost its `+exclude_accounts`
+- [exiting-node](exiting-node.md): `cluster up` failed directly after a SIGKILL
+- [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
 - [first-election](first-election.md): a group that lost two disks could start again as a new one
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
@@ -175,26 +170,37 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-14](fix-14.md): one oversized FIX message, or a large resend, blocked a session for good
 - [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
 - [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
+- [fix-connection-limit-message](fix-connection-limit-message.md): the FIX adapter blamed RLIMIT_NOFILE for its own limit of connections
+- [fix-logon-after-close](fix-logon-after-close.md): a FIX Logon directly after a close was refused
+- [fix-next-expected-number](fix-next-expected-number.md): the FIX adapter accepted NextExpectedMsgSeqNum and ignored it
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
+- [fix-reports-after-logout](fix-reports-after-logout.md): the FIX adapter entered orders after its own Logout, and a reset lost their Trades
+- [fix-sighup](fix-sighup.md): SIGHUP ended the FIX adapter while cancels were pending
 - [fix-slow-reader-reduction](fix-slow-reader-reduction.md): a slow FIX reader's size reduction left too much open
 - [fix-stale-resend](fix-stale-resend.md): the previous day's resent order used a ClOrdID of today
+- [fix-wall-clock-step](fix-wall-clock-step.md): a step of the FIX adapter's clock ended a live session
 - [flaky-snapshot-count](flaky-snapshot-count.md): a test counted background reconciliation as requests of the order path
+- [forward-clock-step](forward-clock-step.md): a forward step of a FIX client's clock hid a wait across a day roll
 - [grants-1](grants-1.md): an order that an `IFEPOCH` login had declared dead went live
 - [grants-2](grants-2.md): two waiting logins at one gateway took the account from a later login
 - [grants-3](grants-3.md): a library repeated its superseded login, and ended the later session
 - [grants-4](grants-4.md): the later of two waiting logins was closed because of the earlier one
 - [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
+- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
 - [handovers-1](handovers-1.md): a login that was sent after a gateway's pause was dated by its connect
 - [heartbeats-1](heartbeats-1.md): a fast FIX Logon kept the orders of cancel on disconnect while another engine was down
 - [heartbeats-2](heartbeats-2.md): FIX Logons with a reset and many undelivered reports stopped the adapter for seconds
 - [heartbeats-3](heartbeats-3.md): a FIX order got `unavailable` while missed Trades or a resend were read slowly
+- [heartbeats-4](heartbeats-4.md): a reset repeated the reports of a FIX session that had ended cleanly
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
+- [import-controls](import-controls.md): an import dropped `killed`, `restricted_symbols` and `halted`
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
 - [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
 - [initiators-3](initiators-3.md): two FIX clients with a wrong password made every login's failover take seconds
+- [initiators-4](initiators-4.md): the automatic return and a failover took back an account that another login had
 - [initiators-5](initiators-5.md): a FIX size reduction during a recovery let the order trade above its new OrderQty
 - [initiators-6](initiators-6.md): `log_out` reported success while the canceled order was open
 - [initiators-7](initiators-7.md): a balance query during a day roll kept explicit order ids from restarting
@@ -204,6 +210,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [journal-hole-alert](journal-hole-alert.md): a replica that was down while its peers trimmed reported corruption on a healthy disk
 - [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
 - [journals-6](journals-6.md): a gap that held any reference event blocked resumes, and so their cancels
+- [K2](K2.md): an order that an end marker had declared dead went live
 - [K3](K3.md): some resends got no outcome
 - [K4](K4.md): a QuickFIX initiator skipped a report when the adapter stopped during a resend
 - [K6](K6.md): an order that had executed was resolved as not live
@@ -211,6 +218,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K10](K10.md): a reduction overtook a held request and changed its outcome
 - [K12](K12.md): retention could remove the only way to rebuild the ledgers
 - [K14](K14.md): a resent order executed again in a new generation
+- [K15](K15.md): a repeated day roll granted the day's credit again
+- [K17](K17.md): the audit record could lack an action or its outcome
 - [K20](K20.md): an account at its limit got `unavailable` under load
 - [K23](K23.md): the sequencer disks filled together without any report of free space
 - [K24](K24.md): a holder of the admin token could recover a login's password
@@ -255,6 +264,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [library-foreign-execution](library-foreign-execution.md): both client libraries resolved an order with another order's execution
 - [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
 - [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
+- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
 - [links-5](links-5.md): after a lost FIX state directory, a resent mass cancel ran again while an engine was down
 - [links-7](links-7.md): an upgrade from 0.1.0 on a later trading day expired every open FIX order
 - [links-8](links-8.md): a FIX order in flight at a start of day was booked to the previous day
@@ -276,6 +286,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [memory-1](memory-1.md): FIX integers were read modulo 2^32
 - [moved-balance-marker](moved-balance-marker.md): a moved account's balance answer preceded its restated orders
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
+- [noisy-account](noisy-account.md): `bench --noisy-client` left requests unanswered
 - [obsolete-marker-tail](obsolete-marker-tail.md): an older marker's unacknowledged entries counted as a loss
 - [operator-1](operator-1.md): a backup or new generation ended inside a match or an import
 - [operator-2](operator-2.md): a backup of a stale, crashed or deposed replica exited with 0
@@ -301,12 +312,15 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [orders-3](orders-3.md): the reinstatement closed a session that had logged in while its account was killed
 - [orders-4](orders-4.md): after a new generation, a killed account's balance was reported as of sequence 0
 - [orders-5](orders-5.md): with one engine down, orders that fitted were refused or delayed at the other
+- [overdue-1](overdue-1.md): a FIX Logon with a long replay canceled the orders that another login had taken
 - [overdue-2](overdue-2.md): a FIX client that read nothing filled the adapter's disk
 - [overdue-3](overdue-3.md): the FIX adapter of 0.3.0 opened a newer database, and lost its queued reports
 - [overdue-4](overdue-4.md): a second FIX order waits for a slow reader of missed reports
 - [overtaken-login](overtaken-login.md): a delayed login that the gateway closed still sent its held orders
+- [password-key-change](password-key-change.md): a new `password_key` left a healthy cluster without a working login
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
 - [proofs-2](proofs-2.md): the Python client could not log in from a subinterpreter
+- [proxy-page](proxy-page.md): a kill exited with 0 on a proxy's page
 - [public-1](public-1.md): a restore into another directory emptied the original cluster
 - [public-2](public-2.md): different request ids in a legacy encoding collided, and the second transfer was dropped
 - [public-3](public-3.md): one corrupt stored FIX message silently ended every resend
@@ -336,12 +350,16 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-13](records-13.md): a corrupt audit file went into the backup
 - [records-14](records-14.md): one bad block made a replica without a retention limit give up all that its peers had trimmed
 - [records-15](records-15.md): after `move`, `cluster down` on the old host stopped nothing
+- [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
+- [references-2](references-2.md): a stopped C++ client refuses `cancel_orders` directly after `move_to_gateway`
+- [references-3](references-3.md): the FIX adapter applies an expired imported order's cancel to the next day's order
 - [refills-1](refills-1.md): the Python client's deferral of signals broke three kinds of handler
 - [refills-4](refills-4.md): the manual misdescribed a raise of the rate limit just after a reduction
 - [renewals-1](renewals-1.md): a sequencer's leader change revived an order that an end marker declared dead
 - [renewals-2](renewals-2.md): `IFEPOCH` with the epoch of a kill was rejected at the same gateway
 - [repeated-import-and-roll](repeated-import-and-roll.md): step 6 of a new generation omitted what an import and a day start need
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
+- [replace-count](replace-count.md): `account show` counted an order twice during its Replace
 - [replayed-login-order](replayed-login-order.md): `new-generation` granted a login that the sequencer had refused
 - [replicas-1](replicas-1.md): the log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): an empty group's markers marked the restored logs as damaged
@@ -365,6 +383,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [reruns-4](reruns-4.md): the runbook's "Adding engines" left the market closed
 - [reruns-5](reruns-5.md): a chosen request id of the dated form counted as no chosen id
 - [resends-1](resends-1.md): a FIX size reduction subtracted the executions of another account
+- [resends-2](resends-2.md): a repeated FIX Logon with ResetSeqNumFlag lost the missed Trades
 - [resends-3](resends-3.md): a FIX order that waited for its connection's first recovery entered the next day
 - [resends-4](resends-4.md): one UserRefNum gets Rejected and then Accepted
 - [resends-5](resends-5.md): a Logout's close has no debug packet after an account has moved
@@ -408,9 +427,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [runbook-10](runbook-10.md): a commented-out row created an instrument
 - [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
 - [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
+- [sides-1](sides-1.md): a Mass Cancel from before End of Session canceled the other login's later orders
 - [sides-2](sides-2.md): C++ `cancel_orders` directly after `move_to_gateway` left the other login's orders open
 - [sides-3](sides-3.md): `log_out` missed a reverting Modify after an interrupted restatement
+- [sides-4](sides-4.md): a confirmed Modify was sent again, and undid another login's Modify
 - [sides-5](sides-5.md): an executed order was resolved as Not live after a gateway skipped a whole day
+- [sides-6](sides-6.md): an expired order's cancel was applied to a later order with the same id and terms
 - [sides-7](sides-7.md): `log_out` failed after a Modify with an undefined side
 - [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
 - [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
@@ -428,6 +450,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stream-10](stream-10.md): a gateway with a delayed stream rejected an order that a confirmed deposit covered
 - [stream-11](stream-11.md): reading the newest trades reported corruption on healthy disks
 - [stream-starvation](stream-starvation.md): at peak load on rings, a gateway that paused for 120 ms could refuse orders for as long as the load lasted
+- [superseded-actions](superseded-actions.md): an older action undid a newer one
 - [tests-under-stalls](tests-under-stalls.md): tests failed if a process stalled
 - [tokens-1](tokens-1.md): one FIX login's fill was also a Trade of another login's lost order
 - [tokens-2](tokens-2.md): an order sent to a paused FIX adapter before a day roll executed on the next day
@@ -442,10 +465,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [tools-11](tools-11.md): `day show` gave `closed` with a sequence before the last trades of the day
 - [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
 - [totals-1](totals-1.md): the FIX adapter failed over between two heartbeats, and canceled an idle client's orders
+- [trades-after-close](trades-after-close.md): trades followed the sequence of `day end` or of a kill
+- [trimmed-journal](trimmed-journal.md): `journal log` printed nothing for an open order
 - [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
+- [unknown-account-queries](unknown-account-queries.md): the export of an unknown account was empty, with exit code 0
 - [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
 - [upgrades-1](upgrades-1.md): a stopped cluster that had lost a host had no documented way to start
 - [upgrades-2](upgrades-2.md): the list of voided executions omitted those that other engine logs had
+- [upgrades-3](upgrades-3.md): a rerun of the day roll granted the balances again in three cases
 - [upgrades-4](upgrades-4.md): the copy that the upgrade steps prescribe omitted `genesis.bin`
 - [upgrades-5](upgrades-5.md): a backup from before a new generation was refused as a `--source`
 - [upgrades-6](upgrades-6.md): `journal trades` stopped at the end of a generation
@@ -458,6 +485,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
 - [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
+- [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 - [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
 - [versions-1](versions-1.md): a pause before the open made the FIX adapter reject the opening orders
 - [versions-2](versions-2.md): after an upgrade from 22a83c2, a resent FIX order executed twice

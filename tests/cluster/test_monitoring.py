@@ -38,7 +38,7 @@ def test_status_names_the_node_whose_links_are_broken(start_exchange):
     cluster = start_exchange()
     cluster.set_fault_rules("engine-0", {"sources": ["gateway-1"], "drop": 1})
     wait_until(lambda: re.search("fault: .*gateway-1.*engine-0-", cluster.run_command("status")))
-    assert re.search(r'link_down\{node="gateway-1",.*,peer="engine-0-."\} 1',
-                     fetch_metrics(cluster.gateways[1].http_address))
+    wait_until(lambda: re.search(r'link_down\{node="gateway-1",.*,peer="engine-0-."\} 1',
+                                 fetch_metrics(cluster.gateways[1].http_address)))
     cluster.set_fault_rules("engine-0")
     wait_until(lambda: "fault:" not in cluster.run_command("status"))
