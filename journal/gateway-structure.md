@@ -49,3 +49,22 @@ Each fence makes an engine restate the whole book, so a login's fence waits for 
 Closing sessions whenever a group is silent would be harmful: during the group's outage no login completes anywhere, so
 clients would also lose the other engines. A gateway that lacks a group therefore asks the other gateways in turn. It closes its
 sessions only after they have had every group for 1.5 s, which is longer than any gateway takes to notice an outage.
+
+## Splitting `Account`
+
+By 0.3.1 `Account` had 101 methods and 27 members, and net limits, order types and auctions would all have edited it. An order touched
+its first cache line, two of the tracker's and one of the ledger's, and that had to stay.
+
+| Option | Verdict |
+|---|---|
+| Three members that refer to each other | The references fill another line, and each member's hot fields start one |
+| Views over the same fields, built for each request | Stores on every request, and the state still has no owner |
+| **Leaves without references on the order path, and schedulers off it** | Chosen |
+
+`RiskCheck` and `OrderIdSeries` take the tracker as an argument. `OwnershipState` is 16 bytes and keeps what only a takeover reads behind a
+pointer, so that it and the exposure complete the first line, and the ledger starts the second. `RequestScheduler` and `ReductionScheduler`
+do hold references, but no order touches them unless a request is held.
+
+`Account` keeps the decision of the request whose turn it is, and 69 methods, many of which forward one call. The gateway's replay takes
+2,126 instructions a request, against 2,131 in 0.3.1; that figure includes the new logins and message layouts. The nine mutants of this
+code are still caught.
