@@ -193,6 +193,7 @@ re-anchored mutants, but did not run them. No restored test found a defect in th
 | No order followed the one that waits in the socket across a roll, and any refusal was allowed afterwards | A later order that confirms the day of an earlier one; a stale order after the Logon answer | That case, the allowed reasons, and an immediate New |
 | The test of rolls-2 was deleted | A client whose input never drains, and stays unconfirmed | Unchanged |
 | The test of clock-offset-overflow was deleted | An overflow in the age of a resend | `TimesCenturiesApartDoNotOverflowTheAgeOfAResend` |
+| The tests of a band's cancel expect `D` | A stored log that replays with `D` instead of `K` | `NewBandOfEarlierRulesCancelsWithTheReservePriceReason` |
 | No backup was restored beside its spool | A kill that is recorded twice | The case `backup-and-spool` |
 
 ### Weaker, because the rule changed
@@ -217,6 +218,8 @@ re-anchored mutants, but did not run them. No restored test found a defect in th
 | `released_log_test` hashes a flattened state | The digests are the recorded ones, and those of 1d88627 preceded the format change. Every seventh state must also convert back exactly |
 | Cancels at the reserve price are credited in histories with bands | Stricter: a band now has its own reason |
 | The history checker no longer gives an earlier day's execution to another client's order with its id | It removes a false finding; the execution is still checked against its trade |
+| It also waits for a marker without a rejected early order before it fixes a day's first id | As strict for a history without early orders |
+| `test_status_names_the_node_whose_links_are_broken` waits for the gateway's gauge | As strict. Each end has a gauge, and `status` shows the first, so the old order was no promise |
 | Late logins are modelled by unread input instead of ages; `SupersededAccountTest` and `RefusedAccountTest` use a refused reconnect | The same assertions |
 | Unnamed day commands, the kill's row, refused FIX Logons, and the expected failures that now pass | Stricter |
 | The simulator and the audit draw new faults and logins | Every earlier required counter is still required |

@@ -95,6 +95,18 @@ TEST_F(EngineTest, RestatementHasTheAttributesOfEitherRequestLayout) {
   }
 }
 
+TEST_F(EngineTest, NewBandOfEarlierRulesCancelsWithTheReservePriceReason) {
+  engine_->set_rule_version(RuleVersion::kViewGaps);
+  send_message(make_order(0, 1, Side::kBuy, 1, 100));
+  Instrument instrument = make_instrument(0, 1);
+  instrument.upper_band = Price{99};
+  send_command(1, EventType::kInstrumentChanged, kNoAccount, instrument);
+  const auto responses = harness_.take_messages<SupersededOrderResponse>(kGatewayA);
+  ASSERT_EQ(responses.size(), 2);
+  EXPECT_EQ(responses[1].outcome, Outcome::kCanceled);
+  EXPECT_EQ(+responses[1].code, to_underlying(CancelReason::kReservePrice));
+}
+
 TEST_F(EngineTest, RulesOfRelease040ClearTheRequestCounterAndChangeTheResponse) {
   engine_->set_rule_version(RuleVersion::kViewGaps);
   send_message(make_order(0, 1, Side::kBuy, 1, 100));
