@@ -4,6 +4,7 @@ import pytest
 
 from kestrel_client import Executed, Modified, StopReason
 from kestrel_client.messages import ModifyOrder
+from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.scripted_client import CppClient, PythonClient
 from support.session import get_credentials, open_session, send_login
@@ -80,6 +81,32 @@ def test_failover_before_the_report_leaves_a_moved_account_with_its_new_login(cl
     client.expect_events("system_event")
     assert {client.run_command("next_event") for _ in range(2)} == {READY, "ready 1 not_fenced"}
     other_session.enter_order(1)
+
+
+def test_reconnect_in_a_new_generation_leaves_a_moved_account_with_its_client(cluster,
+                                                                              create_client):
+    def expect_recovery_without_account_2():
+        client.expect_events("system_event")
+        assert {client.run_command("next_event") for _ in "12"} == {READY, "ready 1 not_fenced"}
+
+    password = RiskDesk(cluster).apply_action("login create firm 1 2")["password"]
+    client = create_client(("firm", password), account_count=2)
+    client.expect_events("system_event")
+    assert {client.run_command("next_event") for _ in "12"} == {READY, "ready 1 complete"}
+    other_client = create_client(get_credentials(cluster, 2))
+    other_client.expect_events("system_event", READY)
+    cluster.gateways[0].kill()
+    expect_recovery_without_account_2()
+
+    cluster.run_command("down")
+    start_new_generation(cluster)  # Its sequencer has no record of any login.
+    expect_recovery_without_account_2()
+    other_client.expect_events("system_event", READY)
+
+    client.run_command("move_to_gateway", 0)
+    client.expect_events("system_event")
+    assert {client.run_command("next_event") for _ in "12"} == {READY, "ready 1 complete"}
+    other_client.expect_events(SESSION_ENDED)
 
 
 @pytest.mark.parametrize("gateway_index", [0, 1], ids=["other-gateway", "same-gateway"])

@@ -207,8 +207,9 @@ void LoginChecker::on_grant(const LoginAttempt& attempt, const soup::Grant& gran
 void LoginChecker::on_login_accepted(LoginAttempt& attempt) const {
   attempt.accept_time = truth_.environment.scheduler.get_time();
   for (const AccountId account_id : attempt.account_ids) {
+    const LoginAttempt::Outcome& outcome = attempt.outcomes[account_id];
     truth_.environment.checks.require(
-        !attempt.is_identified || attempt.outcomes[account_id].final_reply, Check::kLogin,
+        !attempt.is_identified || outcome.is_excluded || outcome.final_reply, Check::kLogin,
         "Login Accepted precedes the sequencer's decision on account {}", account_id);
   }
 }

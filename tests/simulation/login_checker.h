@@ -17,6 +17,7 @@ struct GroundTruth;
 struct LoginAttempt {
   /// The sequencer's answers for one of the accounts.
   struct Outcome {
+    bool is_excluded = false;  // By the client, so that the sequencer need not be asked.
     bool has_conflict = false;
     std::optional<ConditionalLoginReply> final_reply;
   };

@@ -1,6 +1,7 @@
 #include "simulation/login_tap.h"
 
 #include <algorithm>
+#include <sstream>
 #include <string>
 
 #include "wire/ouch.h"
@@ -57,6 +58,12 @@ void LoginTap::on_debug_input(const Connection& connection, std::string_view tex
       !std::exchange(connection.attempt->is_identified, true)) {
     const std::string digits{text.substr(soup::kClientTokenPrefix.size())};
     identified_attempts_[{std::stoull(digits, nullptr, 16), 0}] = connection.attempt;
+  } else if (text.starts_with(soup::kExcludeAccountsPrefix)) {
+    std::istringstream items{std::string{text.substr(soup::kExcludeAccountsPrefix.size())}};
+    LoginAttempt& attempt = *connection.attempt;
+    for (std::string item; std::getline(items, item, ',');) {
+      attempt.outcomes[attempt.account_ids.at(std::stoul(item))].is_excluded = true;
+    }
   }
 }
 

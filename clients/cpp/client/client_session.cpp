@@ -236,7 +236,13 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
 
 bool ClientSession::apply_grants() {
   session_login_number_ = login_number_;
+  if (is_takeover_pending_) {
+    moved_indexes_.clear();
+  }
   for (std::size_t index = 0; index < accounts_.size(); ++index) {
+    if (accounts_[index].get_grant() && !login_grants_[index]) {
+      moved_indexes_.insert(index);
+    }
     accounts_[index].apply_grant(login_grants_[index], has_cancel_on_disconnect_);
   }
   if (!requested_gateway_index_) {  // Otherwise the request is newer than this login.
@@ -268,13 +274,13 @@ void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*n
 
 template <typename Report>
 void ClientSession::on_report(const Report& report, MonotonicTime now) {
-  if (report.account_index >= accounts_.size()) {
-    return;  // The login has more accounts than the application uses.
-  }
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {
     if (report.order_id == OrderId{} && report.reason == RejectReason::kStaleEpoch) {
       return on_account_moved(report, now);
     }
+  }
+  if (report.account_index >= accounts_.size()) {
+    return;  // The login has more accounts than the application uses.
   }
   if constexpr (std::is_same_v<Report, ouch::Accepted> || std::is_same_v<Report, ouch::Replaced>) {
     if (report.order_id == OrderId{}) [[unlikely]] {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -162,6 +163,11 @@ class ClientSession {
     return resumable_gateway_index_ == gateway_index_;
   }
 
+  /// Returns whether the session of position_ is older than a login that this client abandoned.
+  [[nodiscard]] bool is_session_superseded() const {
+    return can_resume_session() && session_login_number_ != login_number_;
+  }
+
   void run_timers(MonotonicTime now);
   void on_timeout(MonotonicTime now);
   void run_requested_transition(MonotonicTime now);
@@ -207,6 +213,9 @@ class ClientSession {
   std::uint64_t login_number_ = 0;          // Of the newest login that was not a resume.
   std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
   std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
+  /// The accounts, used or not, that another client has taken since the last takeover. A reconnect
+  /// excludes them, because the sequencer of a new generation does not know that client's login.
+  std::set<std::size_t> moved_indexes_;
 };
 
 }  // namespace kestrel

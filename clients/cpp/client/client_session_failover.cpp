@@ -129,6 +129,10 @@ void ClientSession::open_connection(MonotonicTime now) {
   if (config_.client_token != 0) {
     writer_.append_debug(fmt::format("{}{:x}", soup::kClientTokenPrefix, config_.client_token));
   }
+  if (!can_resume_session() && !is_takeover_pending_ && !moved_indexes_.empty()) {
+    writer_.append_debug(
+        fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
+  }
   transport_.connect(gateway_index_);
 }
 
@@ -203,7 +207,7 @@ void ClientSession::stop_session(ClientStopReason reason, std::string_view cause
 /// it. A newer login then takes back exactly the accounts that no other client has had. Returns
 /// whether it has started that login.
 bool ClientSession::restart_superseded_session(MonotonicTime now) {
-  if (!can_resume_session() || session_login_number_ == login_number_) {
+  if (!is_session_superseded()) {
     return false;
   }
   restart_session("an abandoned login may have taken an account", now);
@@ -220,6 +224,12 @@ void ClientSession::on_end_of_session(MonotonicTime now) {
 
 /// The gateway sends no End of Session while the login has an account left, even an unused one.
 void ClientSession::on_account_moved(const ouch::Rejected& report, MonotonicTime now) {
+  if (!is_session_superseded()) {
+    moved_indexes_.insert(report.account_index);
+  }
+  if (report.account_index >= accounts_.size()) {
+    return;
+  }
   ClientAccount& account = accounts_[report.account_index];
   if (!account.is_moved() && restart_superseded_session(now)) {
     return;

@@ -55,6 +55,9 @@ class Session:
         self._login_number = 0  # Of the newest login that was not a resume.
         self._session_login_number = 0  # Of the login that started the session of `_position`.
         self._login_grants: dict[int, soup.Grant] = {}  # By account index, for Login Accepted.
+        # The accounts, used or not, that another client has taken since the last takeover. A
+        # reconnect excludes them, because the sequencer of a new generation lacks that login.
+        self._moved_indexes: set[int] = set()
         self._home_gateway_index = 0  # The application's choice.
         self._probe = GatewayProbe(credentials, config.return_interval)
         self._failure_count = 0
@@ -244,8 +247,12 @@ class Session:
     def _apply_grants(self) -> bool:
         """Return whether the new session has an account that the application uses."""
         self._session_login_number = self._login_number
+        if self.is_takeover_pending:
+            self._moved_indexes.clear()
         self.is_takeover_pending = False
         for index, account in enumerate(self.accounts):
+            if account.has_grant and index not in self._login_grants:
+                self._moved_indexes.add(index)
             account.apply_grant(self._login_grants.get(index))
             account.on_takeover_end()
         return not all(account.is_moved for account in self.accounts)
@@ -274,6 +281,10 @@ class Session:
                     account.on_day_start()
             self.events.append(report)
             return
+        if (isinstance(report, Rejected) and report.order_id == 0
+                and report.reason == RejectReason.STALE_EPOCH):
+            self._on_account_moved(report)
+            return
         if report.account_index >= len(self.accounts):
             return  # The login has more accounts than the application uses.
         account = self.accounts[report.account_index]
@@ -286,20 +297,22 @@ class Session:
             account.on_report(report)
 
     def _on_rejected(self, account: Account, report: Rejected) -> None:
-        is_stale = report.reason == RejectReason.STALE_EPOCH
         if report.reason == RejectReason.ACCOUNT_NOT_AUTHORIZED:
             self._stop_session(StopReason.NOT_AUTHORIZED)  # No end marker will follow.
-        elif report.order_id == 0 and is_stale:
-            self._on_account_moved(account, report)
         elif report.order_id == 0 and not account.is_ready:
             self._fail_over("the gateway rejected the query for a restatement")
         else:
             account.on_report(report)
-            if is_stale and not account.is_moved:
+            if report.reason == RejectReason.STALE_EPOCH and not account.is_moved:
                 self._restart_superseded_session()
 
-    def _on_account_moved(self, account: Account, report: Rejected) -> None:
+    def _on_account_moved(self, report: Rejected) -> None:
         """No End of Session follows while the login has an account left, even an unused one."""
+        if not self._is_session_superseded():
+            self._moved_indexes.add(report.account_index)
+        if report.account_index >= len(self.accounts):
+            return
+        account = self.accounts[report.account_index]
         if not account.is_moved and self._restart_superseded_session():
             return
         account.is_moved = True
@@ -319,6 +332,10 @@ class Session:
     def _can_resume(self) -> bool:
         return self._resumable_gateway_index == self.gateway_index
 
+    def _is_session_superseded(self) -> bool:
+        """Return whether the session of `_position` is older than an abandoned login."""
+        return self._can_resume() and self._session_login_number != self._login_number
+
     def _is_connection_stable(self) -> bool:
         """A connection that ends right after its login counts as a failed attempt."""
         session_age = time.monotonic() - self._login_time
@@ -332,6 +349,10 @@ class Session:
                                                    is_reconnect=not self.is_takeover_pending)
         self._connection = Connection(self._addresses[self.gateway_index])
         self._connection.output += soup.encode_login_request(*self._credentials, position)
+        if not self._can_resume() and not self.is_takeover_pending and self._moved_indexes:
+            indexes = ",".join(map(str, sorted(self._moved_indexes))).encode()
+            packet = soup.encode_packet(soup.DEBUG, soup.EXCLUDE_ACCOUNTS + indexes)
+            self._connection.output += packet
         self._connection.flush()
         self._reader = soup.PacketReader()
         self._login_grants.clear()
@@ -396,7 +417,7 @@ class Session:
         A resumed session can lose an account to that login. A newer login then takes back exactly
         the accounts that no other client has had.
         """
-        if not self._can_resume() or self._session_login_number == self._login_number:
+        if not self._is_session_superseded():
             return False
         self._restart_session("an abandoned login may have taken an account")
         return True

@@ -23,6 +23,7 @@ SESSION_UNAVAILABLE = b"S"
 
 # Payloads of DEBUG.
 REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
+EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 GRANT_PREFIX = b"grant="
 LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
 

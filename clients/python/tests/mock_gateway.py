@@ -38,6 +38,7 @@ class MockExchange:
         self.answers_queries = True
         self.supports_numbered_logins = True
         self.login_names = []  # Such as "T1" or "R2", or the session name of a resume.
+        self.debug_texts = []
         self.last_logins = {}  # (run, number, prior epoch), by account index.
 
     def add_foreign_login(self, account_indexes=range(ACCOUNT_COUNT)):
@@ -163,6 +164,8 @@ class ConnectionHandler(socketserver.BaseRequestHandler):
             is_current = exchange.connection is self.request and not exchange.drops_requests
             if packet_type == soup.LOGIN_REQUEST:
                 exchange.log_in(self.request, soup.decode_login_request(payload))
+            elif packet_type == soup.DEBUG:
+                exchange.debug_texts.append(payload)
             elif packet_type == soup.UNSEQUENCED_DATA and is_current:
                 exchange.on_request(ouch.decode_request(payload))
 

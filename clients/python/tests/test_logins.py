@@ -77,6 +77,24 @@ def test_stops_if_only_an_unused_account_is_granted(client, exchange):
     assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED
 
 
+def test_only_a_reconnect_excludes_an_unused_account_that_has_moved(client, exchange):
+    def start_session(trigger):
+        exchange.debug_texts.clear()
+        trigger()
+        client.wait_for_event(AccountReady)
+        return [text for text in exchange.debug_texts if text.startswith(soup.EXCLUDE_ACCOUNTS)]
+
+    def force_reconnect():
+        exchange.session_count += 1  # The resume is rejected.
+        exchange.drop_connection()
+
+    report_move(exchange, 1)
+    open_order(client)
+    assert start_session(force_reconnect) == [b"exclude_accounts=1"]
+    assert start_session(lambda: client.move_to_gateway(0)) == []
+    assert start_session(force_reconnect) == []
+
+
 def test_stops_once_every_account_that_it_uses_has_moved(addresses, exchange):
     with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
         report_move(exchange, 1)

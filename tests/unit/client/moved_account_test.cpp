@@ -162,6 +162,21 @@ TEST_F(MovedAccountTest, PreventsTheReturnUntilATakeover) {
   EXPECT_TRUE(session_.can_move_without_loss());
 }
 
+TEST_F(MovedAccountTest, OnlyAReconnectExcludesTheMovedAccountsWhetherUsedOrNot) {
+  using Texts = std::vector<std::string>;
+  receive_report(ouch::Rejected{.reason = RejectReason::kStaleEpoch, .account_index = 5});
+  session_.return_to_gateway(0);
+  advance_time(0s);
+  EXPECT_EQ(transport_.debug_texts, Texts{"exclude_accounts=1,5"});
+  session_.move_to_gateway(0);
+  advance_time(0s);
+  EXPECT_EQ(transport_.debug_texts, Texts{});
+  accept_login();
+  session_.return_to_gateway(0);
+  advance_time(0s);
+  EXPECT_EQ(transport_.debug_texts, Texts{});
+}
+
 TEST_F(MovedAccountTest, DeferredMassCancelStaysPendingAfterAResume) {
   drop_connection();
   ASSERT_TRUE(session_.cancel_orders({.account_index = 1}));
