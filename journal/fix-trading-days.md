@@ -61,11 +61,33 @@ The day's age was first the adapter's wall clock minus DayStartTime. The simulat
 day then enters if that clock is ahead of the gateway's, or steps forward, by more than the close. The age now comes from
 the gateway's answer and the monotonic clock.
 
-The age test itself has a remainder: a resend looks younger by its own delay and by a backward step of the client's clock.
-That matters only for a close shorter than those. Applying the 120 s margin to every PossResend would remove it, but would
-refuse each resent order of a day's first two minutes, on every day and after any close.
-
 A `possible_duplicate` frees its ClOrdID if the resend is of an earlier day. With the age test alone, a TransactTime in
 whole seconds made a live order from the day's first second look older than the day, and its next copy was entered.
 `test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost` showed that. Refusing needs "may be older" and freeing
 needs "is certainly older", so the latter has a margin of 1 s.
+
+## Delayed resends
+
+The age test subtracts a resend's age from its arrival, so the resend looks younger by its own delay, and by a backward step of
+the client's clock. A recorded run showed that a delay of 0.4 s and a close of 0.1 s suffice
+([fix-delayed-resend](bugs/fix-delayed-resend.md)).
+
+| Option | Result |
+|---|---|
+| The stored ClOrdIDs | They already answer every resend whose original arrived. One whose original was lost has none |
+| The confirmed day alone | It shows that the resend was sent after the close, and nothing about its original |
+| The margin of 120 s for every resend | Right, but refuses each resend of a day's first two minutes, after any close |
+| Only compare with the SendingTime of a Heartbeat from the close | Refuses no valid resend, but misses every client that reconnects, which is when originals are lost |
+| **Bound the client's clock by its replies** | Chosen |
+
+A client stamps a message after it has read the Logon answer, or the TestRequest that it has answered. SendingTime minus the
+adapter's time of that is thus an upper bound of the client's clock offset, whatever the delays. The least such bound gives a time
+on the client's clock that is certain to follow the open. The first SendingTime after the confirmation is certain to follow the close.
+A resend must be no older than one of them, or pass the margin of 120 s. The age test stays: after a forward step of the client's
+clock, only it refuses an order from before the close.
+
+No rule can also accept every valid resend. Take a client whose replies are all delayed by d, and which resends an order from just
+before a close shorter than d. A client whose clock is d behind, and which reacts d later, sends the same bytes at the same times
+for an order of today. So one of the two gets a wrong answer or a refusal, and the adapter now refuses. Likewise, an order from
+before the close and before a backward step has the same TransactTime as one from after both. Only the 120 s margin separates those,
+and a clock that steps back by more than a whole close does not justify it.

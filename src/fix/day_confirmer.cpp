@@ -35,6 +35,9 @@ bool is_resend_from_before(const Message& request, WallTime arrival_time, WallTi
 
 void DayConfirmer::on_logon(bool is_reset) {
   const bool is_within_session = std::exchange(has_logon_, true);
+  if (!is_within_session) {
+    min_sending_time_ = now_.monotonic;
+  }
   if (!is_reset) {
     return;
   }
@@ -64,16 +67,42 @@ void DayConfirmer::apply_logon_answer() {
 }
 
 void DayConfirmer::on_test_request_sent() {
+  test_request_time_ = now_.monotonic;
   requested_day_ = tracker_.is_current() ? std::optional{get_target_day()} : std::nullopt;
 }
 
 void DayConfirmer::on_test_request_answered(int answer_number) {
+  min_sending_time_ = test_request_time_;
   if (const std::optional<TradingDay> day = std::exchange(requested_day_, std::nullopt)) {
     if (DayConfirmation& confirmation = store_.get_day_confirmation(); confirmation.day != *day) {
       confirmation = {*day, answer_number + 1};
+      client_clock_.reset();
     }
     has_own_confirmation_ = true;
   }
+}
+
+void DayConfirmer::on_message(const Message& message) {
+  const WallTime time = parse_timestamp(message.at(Tag::kSendingTime));
+  const Duration offset = time.time_since_epoch() - min_sending_time_.time_since_epoch();
+  const ClientClock previous = client_clock_.value_or(ClientClock{time, offset});
+  client_clock_ = {std::min(previous.first_time, time), std::min(previous.max_offset, offset)};
+}
+
+bool DayConfirmer::is_stale_resend(const Message& request, WallTime arrival_time) const {
+  const WallTime start_time = get_day_start_time();
+  if (is_resend_from_before(request, arrival_time, start_time)) {
+    return true;
+  }
+  if (!is_resend(request) || !client_clock_ || start_time == WallTime{}) {
+    return false;
+  }
+  // Its own delay makes a resend look younger. Each of these times follows the close regardless.
+  const MonotonicTime open_time = now_.monotonic - (now_.wall - start_time);
+  return find_first_sending_time(request) <
+         std::min({client_clock_->first_time,
+                   WallTime{open_time.time_since_epoch() + client_clock_->max_offset},
+                   start_time + kMaxClockSkew});
 }
 
 bool DayConfirmer::needs_test_request() const {
@@ -85,7 +114,7 @@ std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& reque
                                                             WallTime arrival_time) const {
   const TradingDay today{store_.get_trading_day(), store_.get_generation()};
   const WallTime start_time = get_day_start_time();
-  if (is_resend_from_before(request, arrival_time, start_time)) {
+  if (is_stale_resend(request, arrival_time)) {
     return std::nullopt;
   }
   const int number = get_number(request, Tag::kMsgSeqNum);

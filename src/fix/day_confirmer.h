@@ -29,17 +29,27 @@ class DayConfirmer {
   void on_early_input_end(int first_number);
   void on_test_request_sent();
   void on_test_request_answered(int answer_number);
+  /// Takes each request and Heartbeat in sequence, before it is judged.
+  void on_message(const Message& message);
   /// Must follow each slice of the tracker.
   void on_tracker_slice() { apply_logon_answer(); }
 
   [[nodiscard]] bool needs_test_request() const;
-  [[nodiscard]] WallTime get_day_start_time() const { return tracker_.get_day_start_time(now_); }
-  /// Returns std::nullopt if `request` may be of an earlier day than the stored one. `arrival_time`
-  /// is as in is_resend_from_before.
+  /// Returns whether `request` is a resend that may have been first sent before the last close.
+  /// `arrival_time` is as in is_resend_from_before.
+  [[nodiscard]] bool is_stale_resend(const Message& request, WallTime arrival_time) const;
+  /// Returns std::nullopt if `request` may be of an earlier day than the stored one.
   [[nodiscard]] std::optional<std::uint32_t> find_request_day(const Message& request,
                                                               WallTime arrival_time) const;
 
  private:
+  /// What the SendingTimes since a confirmation show of the client's clock, whatever their delays.
+  struct ClientClock {
+    WallTime first_time;    // Follows the close before the confirmed day.
+    Duration max_offset{};  // From the adapter's monotonic clock.
+  };
+
+  [[nodiscard]] WallTime get_day_start_time() const { return tracker_.get_day_start_time(now_); }
   void apply_logon_answer();
   /// Returns the day that is open or next to open. Requires a current tracker.
   [[nodiscard]] TradingDay get_target_day() const;
@@ -50,6 +60,9 @@ class DayConfirmer {
   const ClockReading& now_;
   std::optional<int> first_number_after_logon_;  // Until the answer's day is known.
   std::optional<TradingDay> requested_day_;      // Of the outstanding TestRequest.
+  MonotonicTime test_request_time_;
+  MonotonicTime min_sending_time_;  // Of the client's next message: it has read what was sent then.
+  std::optional<ClientClock> client_clock_;
   bool has_logon_ = false;
   bool has_own_confirmation_ = false;  // The stored one is not merely of an earlier connection.
 };

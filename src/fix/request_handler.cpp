@@ -238,7 +238,7 @@ void RequestHandler::amend_order(const Message& request) {
   if (result && !is_cancel) {
     result = replace_order(request, *order);
   } else if (result && get_field(request, Tag::kPossResend) == "Y" &&
-             is_resend_from_before(request, arrival_time_, day_confirmer_.get_day_start_time())) {
+             day_confirmer_.is_stale_resend(request, arrival_time_)) {
     // Today's order may reuse the OrigClOrdID. Any other cancel precedes that order in sequence.
     result = make_rejection(CancelRejectCode::kOther, kStaleText);
   } else if (result) {

@@ -89,6 +89,7 @@ void Session::flush_gateway_output() {
 }
 
 void Session::on_fix_request(const Message& request, WallTime arrival_time) {
+  day_confirmer_.on_message(request);
   request_handler_.on_request(request, arrival_time);
 }
 

@@ -65,6 +65,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_test_request_answered(int answer_number) override {
     day_confirmer_.on_test_request_answered(answer_number);
   }
+  void on_heartbeat(const Message& heartbeat) override { day_confirmer_.on_message(heartbeat); }
 
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.

@@ -187,6 +187,7 @@ void SessionEngine::dispatch_message(const Message& message, const InboundMessag
       possible_gap_end_number_.reset();
       listener_.on_test_request_answered(number);
     }
+    listener_.on_heartbeat(message);
   } else if (type == kTestRequest) {
     if (!input.is_answered) {
       send_heartbeat(message.at(Tag::kTestReqId));

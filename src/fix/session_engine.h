@@ -24,6 +24,8 @@ class SessionListener {
   /// The Heartbeat with the MsgSeqNum `answer_number` has answered the newest TestRequest. This is
   /// called in sequence with on_fix_request.
   virtual void on_test_request_answered(int /*answer_number*/) {}
+  /// Receives each Heartbeat in sequence, after the above.
+  virtual void on_heartbeat(const Message& /*heartbeat*/) {}
 };
 
 /// The acceptor's side of the FIX 4.4 session protocol for one connection, without I/O: sequence

@@ -17,7 +17,7 @@ from support.fix import (Adapter, RawConnection, check_fields, format_time, log_
                          sell_single_shares, wait_for_next_second)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
-from support.waiting import wait_for_value, wait_until
+from support.waiting import sleep_until, wait_for_value, wait_until
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 
@@ -620,6 +620,34 @@ def test_clock_offset_has_no_effect_on_the_day_of_a_resend(fix_adapter, cluster,
     for flag, time_field in [("PossDupFlag", "OrigSendingTime"), ("PossResend", "TransactTime")]:
         check_fields(resend_order(f"old{flag}", flag, {time_field: old_time}), dict(OrdRejReason=8))
         check_fields(resend_order(f"new{flag}", flag, {time_field: new_time}), dict(ExecType=0))
+
+
+@pytest.mark.parametrize("is_logon_after_roll", [False, True])
+def test_delayed_resends_from_before_a_roll_are_rejected(fix_adapter, cluster, is_logon_after_roll):
+    """Each resend is delayed by more than the close. An initiator gives the PossDup one a MsgSeqNum
+    above its Logon's if that Logon waits across the roll."""
+    observer = open_session(cluster, 2)
+    if not is_logon_after_roll:
+        connection = log_on_before_roll(fix_adapter)
+    start_time = time.monotonic()
+    old_time = format_precise_time(-1)  # Other SendingTimes have whole seconds.
+    roll_day(cluster, observer)
+    if is_logon_after_roll:
+        connection = log_on(fix_adapter)
+    wait_for_accepted_order(connection)
+    connection.enter_order("reused")
+    sending_time = format_precise_time(0)
+    delay_seconds = time.monotonic() - start_time + 1.1
+    sleep_until(time.monotonic() + delay_seconds)
+    resend = dict(PossResend="Y", SendingTime=sending_time)
+    duplicate = dict(PossDupFlag="Y", SendingTime=sending_time, OrigSendingTime=old_time)
+    for header in [resend, duplicate]:
+        connection.send_message(header | make_order(f"old{len(header)}", TransactTime=old_time))
+        connection.expect_message(ExecType=8, OrdRejReason=8)
+    connection.send_message(resend | make_cancel("c", "reused", TransactTime=old_time))
+    connection.expect_message(MsgType=9, CxlRejReason=99)
+    connection.send_message(resend | make_order("today", TransactTime=sending_time))
+    connection.expect_message(ExecType=0)
 
 
 def test_order_that_waits_behind_a_gap_does_not_enter_the_next_day(fix_adapter, cluster):

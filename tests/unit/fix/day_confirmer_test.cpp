@@ -219,6 +219,73 @@ TEST_F(DayConfirmerTest, AgeOfTheDayDependsOnNoWallClock) {
   }
 }
 
+/// Plays a client whose clock is 100 s behind, and whose resends are delayed by 10 s.
+class DelayedResendTest : public DayConfirmerTest {
+ protected:
+  static constexpr Duration kClockOffset = -100s;
+  static constexpr Duration kResendDelay = 10s;
+
+  void exchange_test_request(Duration delivery_delay) {
+    confirmer_->on_test_request_sent();
+    advance_time(delivery_delay);
+    confirmer_->on_test_request_answered(next_number_++);
+    confirmer_->on_message({{Tag::kSendingTime, format_timestamp(now_ + kClockOffset)}});
+  }
+
+  /// Expects that exactly the resends that were first sent from `first_time` on have today's day.
+  void expect_first_accepted_time(WallTime first_time) {
+    const std::string sending_time = format_timestamp(now_ + kClockOffset);
+    advance_time(kResendDelay);
+    for (const auto& [flag, time_tag] : {std::pair{Tag::kPossResend, Tag::kTransactTime},
+                                         std::pair{Tag::kPossDupFlag, Tag::kOrigSendingTime}}) {
+      for (const WallTime time : {first_time - 1ms, first_time}) {
+        const Message resend{{flag, "Y"},
+                             {Tag::kSendingTime, sending_time},
+                             {time_tag, format_timestamp(time + kClockOffset)}};
+        confirmer_->on_message(resend);
+        EXPECT_EQ(find_day(next_number_++, resend), time < first_time ? kStale : day_number_);
+      }
+    }
+  }
+
+  int next_number_ = 2;
+};
+
+TEST_F(DelayedResendTest, LogonAnswerBoundsTheDelay) {
+  log_on(1);
+  finish_recovery();
+  expect_first_accepted_time(day_start_time_);
+}
+
+TEST_F(DelayedResendTest, FastestAnswerOfTheConnectionSetsTheMargin) {
+  log_on(1);
+  finish_recovery();
+  advance_time(5s);
+  for (const Duration delivery_delay : {300ms, 20ms, 500ms}) {
+    exchange_test_request(delivery_delay);
+  }
+  expect_first_accepted_time(day_start_time_ + 20ms);
+}
+
+TEST_F(DelayedResendTest, AnswerDuringTheCloseNeedsNoMargin) {
+  log_on(1);
+  finish_recovery();
+  exchange_test_request(0s);
+  advance_time(1s);
+  close_market();
+  exchange_test_request(500ms);
+  open_market();
+  advance_time(1s);
+  expect_first_accepted_time(day_start_time_);
+}
+
+TEST_F(DelayedResendTest, MarginIsAtMostTheClockSkew) {
+  log_on(1);
+  finish_recovery();
+  advance_time(1h);
+  expect_first_accepted_time(day_start_time_ + kMaxClockSkew - kClockOffset);
+}
+
 TEST_F(DayConfirmerTest, ResendDuringTheCloseIsNotOfTheNextDay) {
   log_on(1);
   finish_recovery();
