@@ -149,6 +149,9 @@ bool SessionEngine::check_message(const DecodedMessage& decoded, const InboundMe
   const int number = get_number(message, Tag::kMsgSeqNum);
   if (!decoded.error.text.empty()) {
     reject_message(message, decoded.error);
+    if (test_request_ && get_field(message, Tag::kMsgType) == message_type::kHeartbeat) {
+      test_request_->is_rejected = true;
+    }
   } else if (!has_accurate_sending_time(message, input, context_.now)) {
     end_with_reject({"SendingTime accuracy problem", kSendingTimeProblem});
   } else if (message.at(Tag::kSenderCompId) != store_.get_username() ||
@@ -199,6 +202,9 @@ void SessionEngine::dispatch_message(const Message& message, const InboundMessag
   } else if (type == kReject) {
     log_refusal(fmt::format("the client has rejected message {}: {}", message.at(Tag::kRefSeqNum),
                             get_field(message, Tag::kText)));
+    if (test_request_ && get_number(message, Tag::kRefSeqNum) == test_request_->number) {
+      test_request_->is_rejected = true;
+    }
   } else {
     on_request(message, input);
   }
@@ -356,6 +362,9 @@ void SessionEngine::on_poll() {
     sender_.send_session_message({{Tag::kMsgType, message_type::kLogout}});
     return set_state(State::kEnded);
   }
+  if (test_request_ && test_request_->is_rejected && now >= test_request_->retry_time) {
+    void_test_request();
+  }
   if (!test_request_ && (is_test_request_due_ || now - last_activity_time_ >= silence_limit ||
                          (needs_acknowledgment &&
                           (state_ == State::kLoggingOut || now >= acknowledgment_due_time_)))) {
@@ -374,8 +383,8 @@ void SessionEngine::send_heartbeat(const std::string& test_request_id) {
 }
 
 void SessionEngine::send_test_request() {
-  test_request_ = {std::to_string(++test_request_serial_number_),
-                   store_.get_next_outbound_number()};
+  test_request_ = {std::to_string(++test_request_serial_number_), store_.get_next_outbound_number(),
+                   context_.now.monotonic + kAcknowledgmentInterval};
   is_test_request_due_ = false;
   acknowledgment_due_time_ = context_.now.monotonic + kAcknowledgmentInterval;
   sender_.send_session_message(

@@ -94,6 +94,8 @@ class SessionEngine {
   struct TestRequest {
     std::string id;
     int number = 0;
+    MonotonicTime retry_time;  // Paces the retries for a client whose every answer is invalid.
+    bool is_rejected = false;  // By the client, or the adapter may have rejected its answer.
   };
 
   struct Resend {

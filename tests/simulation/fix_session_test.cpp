@@ -324,6 +324,25 @@ TEST_F(FixSessionTest, ReplacesATestRequestWhoseAnswerAGapFillMayHaveSkipped) {
   EXPECT_THAT(client_.receive_message(100ms), has_fields({{Tag::kMsgType, "1"}}));
 }
 
+TEST_F(FixSessionTest, ReplacesATestRequestOnceASecondIfEitherSideRejectsItsExchange) {
+  receive_trade();
+  Message request = client_.receive_message();
+  for (const bool is_answer_invalid : {true, false}) {
+    const Duration request_time = get_time();
+    if (is_answer_invalid) {
+      client_.send_message({{Tag::kMsgType, "0"},
+                            {Tag::kTestReqId, request.at(Tag::kTestReqId)},
+                            {Tag::kSendingTime, "invalid"}});
+      ASSERT_THAT(client_.receive_message(), has_fields({{Tag::kMsgType, "3"}}));
+    } else {
+      client_.send_message({{Tag::kMsgType, "3"}, {Tag::kRefSeqNum, request.at(Tag::kMsgSeqNum)}});
+    }
+    request = client_.receive_message();
+    ASSERT_THAT(request, has_fields({{Tag::kMsgType, "1"}}));
+    EXPECT_NEAR((get_time() - request_time) / 1ms, 1000, 30);
+  }
+}
+
 TEST_F(FixSessionTest, ReportsWaitWithoutATimeoutUntilTheClientAcceptsTheLogon) {
   client_.log_on();
   client_.enter_order("a");
