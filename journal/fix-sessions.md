@@ -86,5 +86,6 @@ the client sends and receives, and the engines' logs. An order's quantity is its
 - One failure was the checker's. It took a report for acknowledged although a reset had queued a copy, which followed the TestRequest.
 - The mutant `fix_acknowledge_later_reports` survived 900 seeds, because a client that answers a TestRequest usually reads on. A fault in
   which it disconnects directly after that answer, with unread input, catches it within 100.
+  `fix_logout_ahead_of_gap` likewise needed an invalid message directly behind a Logon.
 
 Nine mutants show that the checks can fail. A seed takes about 0.2 s of CPU time.

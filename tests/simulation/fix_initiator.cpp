@@ -129,7 +129,7 @@ void FixInitiator::request_old_messages() {
 }
 
 void FixInitiator::send_invalid_time() {
-  if (is_logged_on()) {
+  if (is_logged_on() || state_ == State::kLoggingOn) {
     send_message({{Tag::kMsgType, kHeartbeat}, {Tag::kSendingTime, format_time(-1h)}});
     send_order();
   }
@@ -166,6 +166,9 @@ void FixInitiator::connect() {
   is_resetting_ |= environment_.random.draw_chance(behavior_.reset_probability);
   checker_.on_connect();
   send_logon();
+  if (std::exchange(has_invalid_time_behind_logon_, false)) {
+    send_invalid_time();
+  }
 }
 
 void FixInitiator::send_logon() {

@@ -26,6 +26,8 @@ class FixInitiator {
   void request_old_messages();
   /// Sends a Heartbeat that makes the adapter log out, and then an order.
   void send_invalid_time();
+  /// The next Logon has such a Heartbeat behind it, which precedes any ResendRequest.
+  void add_invalid_time_to_next_logon() { has_invalid_time_behind_logon_ = true; }
   /// The next Logon answer gets a Logout, as if its MsgSeqNum were too low.
   void refuse_next_logon() { must_refuse_logon_ = true; }
   /// As a client that fails directly after it has answered the next TestRequest.
@@ -80,6 +82,7 @@ class FixInitiator {
   bool is_resetting_ = false;  // Until a Logon answer confirms the reset.
   bool must_refuse_logon_ = false;
   bool must_disconnect_after_answer_ = false;
+  bool has_invalid_time_behind_logon_ = false;
   TcpConnectionPointer connection_;
   fix::MessageFramer framer_;
   std::string output_;

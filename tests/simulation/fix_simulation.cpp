@@ -119,17 +119,19 @@ class FixSimulation {
     const auto step_clock = [this](FixInitiator& initiator, Duration) {
       initiator.set_clock_offset(random_.draw_duration(120s) - 60s);
     };
-    return {make_fault("fix_disconnect", &FixInitiator::disconnect),
-            make_fault("fix_logout", &FixInitiator::log_out),
-            make_fault("fix_reset_within_session", &FixInitiator::reset_session),
-            make_fault("fix_resend_request", &FixInitiator::request_old_messages),
-            make_fault("fix_invalid_time", &FixInitiator::send_invalid_time),
-            make_fault("fix_refused_logon", &FixInitiator::refuse_next_logon),
-            make_fault("fix_connection_reset", reset_connection),
-            make_fault("fix_connection_stall", stall_connection),
-            make_fault("fix_unread_input", stop_reading),
-            make_fault("fix_disconnect_with_backlog", fail_with_backlog),
-            make_fault("fix_client_clock_step", step_clock)};
+    return {
+        make_fault("fix_disconnect", &FixInitiator::disconnect),
+        make_fault("fix_logout", &FixInitiator::log_out),
+        make_fault("fix_reset_within_session", &FixInitiator::reset_session),
+        make_fault("fix_resend_request", &FixInitiator::request_old_messages),
+        make_fault("fix_invalid_time", &FixInitiator::send_invalid_time),
+        make_fault("fix_invalid_time_behind_logon", &FixInitiator::add_invalid_time_to_next_logon),
+        make_fault("fix_refused_logon", &FixInitiator::refuse_next_logon),
+        make_fault("fix_connection_reset", reset_connection),
+        make_fault("fix_connection_stall", stall_connection),
+        make_fault("fix_unread_input", stop_reading),
+        make_fault("fix_disconnect_with_backlog", fail_with_backlog),
+        make_fault("fix_client_clock_step", step_clock)};
   }
 
   std::vector<Fault> list_adapter_faults() {
