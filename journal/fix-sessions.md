@@ -84,6 +84,9 @@ the client sends and receives, and the engines' logs. An order's quantity is its
   an earlier day entered. The day's age is now monotonic; see [fix-trading-days.md](fix-trading-days.md).
 
 - One failure was the checker's. It took a report for acknowledged although a reset had queued a copy, which followed the TestRequest.
+- Seeds 289 and 2000 let an old PossResend enter. The simulated open had no `request_hour`, so it was logged without its time, as by
+  release 0.2.0. A restarted gateway then gives no day age, and the adapter falls back to its wall clock, which had stepped. The
+  simulation now sends what an admin node sends. The fallback remains for a day that such a release opened.
 - The mutant `fix_acknowledge_later_reports` survived 900 seeds, because a client that answers a TestRequest usually reads on. A fault in
   which it disconnects directly after that answer, with unread input, catches it within 100.
   `fix_logout_ahead_of_gap` likewise needed an invalid message directly behind a Logon.

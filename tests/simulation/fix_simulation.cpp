@@ -81,9 +81,13 @@ class FixSimulation {
   void advance_market_phase() {
     const bool is_open = cluster_.truth.market_phase == MarketPhase::kOpen;
     environment_.coverage["fix_day_rolls"] += is_open ? 0 : 1;
-    cluster_.admin.submit_event(
-        EventType::kMarketChanged, kNoAccount,
-        MarketState{.phase = is_open ? MarketPhase::kClosing : MarketPhase::kOpen});
+    const MarketState state{.day_number = get_target_day_number(cluster_.truth),
+                            .phase = is_open ? MarketPhase::kClosing : MarketPhase::kOpen};
+    // Without `request_hour`, the sequencer would log an open of release 0.2.0, which has no time.
+    cluster_.admin.submit_request(
+        {.has_day_number = true,
+         .request_hour = get_cyclic_hour(kWallOrigin),
+         .event = make_event(EventType::kMarketChanged, kNoAccount, state)});
   }
 
   /// Returns the faults of the initiators and of their connections.
