@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMinPause = 1s;  // A round that takes this long is the adapter's own pause.
 // A Logon with a reset copies its undelivered reports. After this much, Logons wait for a round.
 constexpr Duration kMaxActivationTimePerRound = 10ms;
+// Output is written at a round's end, so the busy connections share this many units of work.
+constexpr int kRoundSize = 16384;
+constexpr int kMinSliceSize = 8;
 // A close can reach the adapter this much later than the same client's next Logon.
 constexpr Duration kCloseDelay = 250ms;
 constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
@@ -60,7 +63,17 @@ Result<> Adapter::finish_round() {
   }
   activation_time_ = {};
   for (Connection& connection : connections_) {
-    poll_connection(connection);
+    poll_gateway(connection);
+  }
+  const auto busy_count =
+      static_cast<int>(std::ranges::count_if(connections_, &Connection::is_busy));
+  context_.slice_size =
+      std::clamp(kRoundSize / std::max(busy_count, 1), kMinSliceSize, kMaxSliceSize);
+  for (Connection& connection : connections_) {
+    connection.on_poll();
+    if (Session* session = connection.get_session()) {
+      session->save_state();
+    }
   }
   KESTREL_RETURN_IF_ERROR(context_.database.commit());
   for (Connection& connection : connections_) {
@@ -88,7 +101,7 @@ void Adapter::close_connections(const std::string& reason) {
   }
 }
 
-void Adapter::poll_connection(Connection& connection) {
+void Adapter::poll_gateway(Connection& connection) {
   if (const Logon* logon = connection.read_logon()) {
     start_session(connection, logon->credentials);
   }
@@ -101,10 +114,6 @@ void Adapter::poll_connection(Connection& connection) {
       activate_session(connection);
       activation_time_ += context_.runtime.read_clocks().monotonic - start_time;
     }
-  }
-  connection.on_poll();
-  if (session != nullptr) {
-    session->save_state();
   }
 }
 

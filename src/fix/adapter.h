@@ -36,7 +36,8 @@ class Adapter final : public ConnectionHandler {
   [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
 
  private:
-  void poll_connection(Connection& connection);
+  /// Also starts and activates the session.
+  void poll_gateway(Connection& connection);
   void start_session(Connection& connection, const LogonCredentials& credentials);
   void activate_session(Connection& connection);
   void flush_socket(ConnectionId connection_id, Connection& connection);

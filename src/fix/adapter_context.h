@@ -6,6 +6,9 @@
 
 namespace kestrel::fix {
 
+/// The most reports, orders or stored messages that one step of a connection handles in a round.
+inline constexpr int kMaxSliceSize = 512;
+
 /// What all connections of an adapter share.
 struct AdapterContext {
   Database& database;
@@ -14,6 +17,7 @@ struct AdapterContext {
   Metrics& metrics;
   std::uint64_t client_token = database.get_client_token();
   ClockReading now = runtime.read_clocks();  // Read before the input of each round.
+  int slice_size = kMaxSliceSize;  // Of this round. It is lower if many connections are busy.
 
   Metric& session_count = metrics.add_gauge("fix_sessions", "Authenticated FIX connections");
   Metric& unready_session_count =

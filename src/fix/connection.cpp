@@ -17,7 +17,6 @@ constexpr std::ptrdiff_t kMaxInputSize = 16 << 20;
 constexpr Duration kFlowControlDelay = 5s;
 // Reports pause first, so that a slow reader's heartbeats and cancels are still processed.
 constexpr std::size_t kRequestPauseSize = 2 * kReportPauseSize;
-constexpr int kMaxMessagesPerPoll = 256;
 
 }  // namespace
 
@@ -235,7 +234,7 @@ void Connection::process_reports(SessionEngine& engine) {
 void Connection::process_input(SessionEngine& engine) {
   const MessageSender& sender = engine.get_sender();
   queued_answer_size_ = sender.has_queued_reports() ? queued_answer_size_ : 0;
-  for (int count = 0; count < kMaxMessagesPerPoll && can_process_message(engine); ++count) {
+  for (int count = 0; count < get_max_message_count() && can_process_message(engine); ++count) {
     const std::size_t queued_size = sender.get_queued_size();
     input_.process_message(engine);
     queued_answer_size_ += sender.get_queued_size() - queued_size;
@@ -273,8 +272,8 @@ void Connection::drain_cancels() {
     const auto has_input = [&] {
       return engine->get_state() == SessionEngine::State::kDraining && input_.may_have_reduction();
     };
-    for (int count = 0; count < kMaxMessagesPerPoll && has_input() && !tracker.has_mass_cancel();
-         ++count) {
+    for (int count = 0;
+         count < get_max_message_count() && has_input() && !tracker.has_mass_cancel(); ++count) {
       input_.process_message(*engine);
     }
     if (tracker.has_mass_cancel()) {

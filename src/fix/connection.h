@@ -68,6 +68,11 @@ class Connection {
   [[nodiscard]] MonotonicTime get_socket_empty_time() const { return socket_empty_time_; }
   /// Returns whether the next on_poll has work that does not wait for an event.
   [[nodiscard]] bool has_pending_work() const { return has_pending_work_; }
+  /// As above, but includes the input that has arrived since the last on_poll.
+  [[nodiscard]] bool is_busy() const {
+    return has_pending_work_ ||
+           (is_serving() && (!input_.is_empty() || session_->has_pending_work()));
+  }
   [[nodiscard]] std::uint32_t get_address() const { return address_; }
   [[nodiscard]] Session* get_session() { return session_.get(); }
   [[nodiscard]] SessionEngine* get_engine() { return session_ ? session_->get_engine() : nullptr; }
@@ -86,6 +91,8 @@ class Connection {
   [[nodiscard]] bool must_unblock_recovery(const SessionEngine& engine) const;
   [[nodiscard]] bool can_process_message(const SessionEngine& engine) const;
   [[nodiscard]] bool must_hold_requests() const;
+  /// Of one round. A slice has capacity for two reports of each request.
+  [[nodiscard]] int get_max_message_count() const { return context_.slice_size / 2; }
 
   AdapterContext& context_;
   std::uint32_t address_;

@@ -7,8 +7,6 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr int kSliceSize = 512;
-
 Message make_gap_fill(int next_number) {
   return {{Tag::kMsgType, message_type::kSequenceReset},
           {Tag::kGapFillFlag, "Y"},
@@ -45,7 +43,7 @@ void MessageSender::send_slice() {
   if (is_resending() && has_pending_work()) {
     return resend_slice();
   }
-  for (int count = 0; count < kSliceSize && has_pending_work(); ++count) {
+  for (int count = 0; count < context_.slice_size && has_pending_work(); ++count) {
     if (Message report = store_.pop_report(); !report.empty()) {
       send_message(std::move(report), /*is_report=*/true);
     }
@@ -61,8 +59,8 @@ void MessageSender::send_message(Message message, bool is_report) {
 }
 
 void MessageSender::resend_slice() {
-  const int last_number =
-      next_resend_number_ + std::min(last_resend_number_ - next_resend_number_, kSliceSize - 1);
+  const int last_number = next_resend_number_ + std::min(last_resend_number_ - next_resend_number_,
+                                                         context_.slice_size - 1);
   std::map<int, std::string> texts = store_.load_messages(next_resend_number_, last_number);
   const auto fill_gap = [&](int next_number) {
     if (next_resend_number_ < next_number) {

@@ -25,12 +25,13 @@ Message make_unknown_execution_news(const ouch::Executed& execution) {
 
 }  // namespace
 
-void OrderTracker::process_slice() {
+void OrderTracker::process_slice(std::size_t slice_size) {
+  slice_size_ = slice_size;
   if (MassCancel& mass_cancel = store_.get_mass_cancel(); !mass_cancel.report.empty()) {
     apply_mass_cancel_slice(mass_cancel);
     return;
   }
-  for (std::size_t count = 0; count < kSliceSize && !events_.empty(); ++count) {
+  for (std::size_t count = 0; count < slice_size_ && !events_.empty(); ++count) {
     if (!std::visit([this](const auto& event) { return process_event(event); }, events_.front())) {
       return;
     }
@@ -284,7 +285,7 @@ void OrderTracker::advance_pending_request(Order& order) {
 }
 
 void OrderTracker::apply_mass_cancel_slice(MassCancel& mass_cancel) {
-  std::vector<Order> orders = store_.load_open_orders(mass_cancel.last_order_key, kSliceSize);
+  std::vector<Order> orders = store_.load_open_orders(mass_cancel.last_order_key, slice_size_);
   for (Order& order : orders) {
     mass_cancel.last_order_key = order.key;
     if (matches_filter(order, mass_cancel.report)) {
@@ -293,7 +294,7 @@ void OrderTracker::apply_mass_cancel_slice(MassCancel& mass_cancel) {
       update_order(order);
     }
   }
-  if (orders.size() < kSliceSize) {
+  if (orders.size() < slice_size_) {
     Message filter;
     copy_fields(mass_cancel.report, {Tag::kSymbol, Tag::kSide}, filter);
     if (!is_current() && std::ranges::count(import_filters_, filter) == 0) {

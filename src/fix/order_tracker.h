@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "client/client_listener.h"
+#include "fix/adapter_context.h"
 #include "fix/login_store.h"
 #include "fix/reports.h"
 #include "wire/numbered_login.h"
@@ -33,7 +34,7 @@ class OrderTracker final : public ClientListener {
       : store_{store}, now_{now}, output_{output} {}
 
   /// Applies a bounded part of the queued reports, or of the stored mass cancel.
-  void process_slice();
+  void process_slice(std::size_t slice_size = kMaxSliceSize);
   [[nodiscard]] bool has_pending_work() const { return !events_.empty() || has_mass_cancel(); }
   [[nodiscard]] std::size_t get_event_count() const { return events_.size(); }
   /// No request may be processed until the stored mass cancel has marked its orders.
@@ -90,8 +91,6 @@ class OrderTracker final : public ClientListener {
   void on_connection_closed(std::size_t gateway_index, std::string_view cause) override;
 
  private:
-  static constexpr std::size_t kSliceSize = 512;
-
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
 
   struct DayStart {
@@ -195,6 +194,7 @@ class OrderTracker final : public ClientListener {
   const WallTime& now_;
   Output& output_;
   std::deque<Event> events_;
+  std::size_t slice_size_ = kMaxSliceSize;  // Of the slice in progress.
   std::optional<WallTime> event_time_;  // Of the event being applied; absent if it was not seen.
   std::optional<Recovery> recovery_;
   std::optional<TradingDay> login_day_;

@@ -185,7 +185,7 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
 OrderId OrderTracker::find_highest_own_order_id(const Reconciliation& reconciliation) {
   const auto& open_orders = reconciliation.open_orders;
   auto entry = open_orders.lower_bound(reconciliation.first_unused_order_id);
-  for (std::size_t count = 0; count < kSliceSize && entry != open_orders.begin(); ++count) {
+  for (std::size_t count = 0; count < kMaxSliceSize && entry != open_orders.begin(); ++count) {
     const auto& [order_id, restated] = *--entry;
     const std::optional<Order> order = store_.find_open_order(order_id);
     if (order && is_restated_order(
@@ -297,7 +297,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
   // executions are one slice if it cannot name a position among them, and the orders join that
   // slice if the next session would not know that executions are missing.
   for (std::size_t count = 0;
-       (count < kSliceSize || !reconciliation.is_cursor_contiguous) && !executions.empty();
+       (count < slice_size_ || !reconciliation.is_cursor_contiguous) && !executions.empty();
        ++count) {
     process_missed_execution(executions.front(), reconciliation);
     executions.pop_front();
@@ -320,18 +320,18 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
 
 bool OrderTracker::reconcile_slice(Reconciliation& reconciliation) {
   event_time_.reset();
-  std::vector<Order> orders = store_.load_open_orders(reconciliation.last_order_key, kSliceSize);
+  std::vector<Order> orders = store_.load_open_orders(reconciliation.last_order_key, slice_size_);
   for (Order& order : orders) {
     reconciliation.last_order_key = order.key;
     reconcile_order(order, reconciliation);
   }
   auto& unknown_orders = reconciliation.open_orders;
   std::size_t count = orders.size();
-  for (; count < kSliceSize && !unknown_orders.empty(); ++count) {
+  for (; count < slice_size_ && !unknown_orders.empty(); ++count) {
     import_order(unknown_orders.extract(unknown_orders.begin()).mapped(), reconciliation);
     reconciliation.last_order_key = INT64_MAX;  // Imported orders need no comparison.
   }
-  return count < kSliceSize;
+  return count < slice_size_;
 }
 
 void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation) {

@@ -58,7 +58,7 @@ void Session::poll_gateway() {
 }
 
 void Session::process_slice() {
-  tracker_.process_slice();
+  tracker_.process_slice(context_.slice_size);
   day_confirmer_.on_tracker_slice();
   request_handler_.process_deferred_requests();
   if (store_.may_have_expired_rows()) {

@@ -10,7 +10,8 @@ import pytest
 
 from kestrel_client import parse_price
 from support.cluster import run_kestrel
-from support.fix import format_time, log_on, make_order, make_status_request, roll_day
+from support.fix import (format_time, log_on, make_order, make_status_request, pause_adapter,
+                         roll_day)
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
@@ -364,3 +365,21 @@ def test_adapter_crashes_under_load_lose_and_double_nothing(fix_adapter):
         client.initiator.wait_for_logon(crash_index + 2)
         client.receive_answers()
     client.verify_account()
+
+
+def test_busy_sessions_share_a_bounded_round(fix_adapter):
+    """Output waits for a round's end. The messages of one round have the same SendingTime."""
+    order_count, max_round_size = 300, 16384
+    connections = [log_on(fix_adapter, login=login) for login in range(1, 81)]
+    for connection in connections:
+        for index in range(order_count):
+            connection.send_message(make_order(f"a{index}", OrderQty=1))
+        connection.skip_to_message(ClOrdID=f"a{order_count - 1}", ExecType=0)
+    desk = RiskDesk(fix_adapter.cluster)
+    with pause_adapter(fix_adapter):
+        desk.apply_action("instrument set-bands", SYMBOLS[0], "80", "99")
+        show_command = f"account show {len(connections)}"
+        wait_for_value(lambda: desk.fetch_json(show_command)["open_order_count"], 0)
+    round_sizes = collections.Counter(connection.expect_message(ExecType=4)["SendingTime"]
+                                      for connection in connections for _ in range(order_count))
+    assert max(round_sizes.values()) <= max_round_size + 1000  # A short one may share its time.
