@@ -70,6 +70,8 @@ before the slow link below was added:
   Four mutants were not caught after minutes of seeds. The checker now requires the conflict itself whenever a login follows one that
   began after its arrival, and one fault delays a gateway's link to the sequencer during a race. Three of them now fail at seed 8, and
   the fourth at seed 291.
+- **Independent faults rarely coincide.** `fix_logout_ahead_of_gap` needs a lost report and an invalid message behind the next Logon,
+  and was first caught at seed 7,476. With one fault that does both, 15 of the first 300 seeds catch it, against none.
 - **The simulated TCP never showed a close** before the gateway had read to it, so no earlier run reached `has_peer_closed`.
 - **The history checker assumed that orders follow their session's end marker.** With early orders of competing clients it reported
   correct acks as violations, in about 1 seed of 250. A first fix compared session indexes, which do not follow the grants. It now

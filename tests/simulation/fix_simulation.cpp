@@ -120,6 +120,16 @@ class FixSimulation {
       initiator.set_reading(false);
       initiator.disconnect_after_next_answer();
     };
+    // The next Logon then has a gap that starts with a report, and the adapter ends that session
+    // before any ResendRequest.
+    const auto fail_logon_after_gap = [this](FixInitiator& initiator, Duration duration) {
+      initiator.set_reading(false);
+      initiator.send_order();
+      scheduler_.schedule_task(duration / 2, [&initiator] {
+        initiator.add_invalid_time_to_next_logon();
+        initiator.disconnect();
+      });
+    };
     const auto step_clock = [this](FixInitiator& initiator, Duration) {
       initiator.set_clock_offset(random_.draw_duration(120s) - 60s);
     };
@@ -130,6 +140,7 @@ class FixSimulation {
         make_fault("fix_resend_request", &FixInitiator::request_old_messages),
         make_fault("fix_invalid_time", &FixInitiator::send_invalid_time),
         make_fault("fix_invalid_time_behind_logon", &FixInitiator::add_invalid_time_to_next_logon),
+        make_fault("fix_invalid_logon_after_gap", fail_logon_after_gap),
         make_fault("fix_refused_logon", &FixInitiator::refuse_next_logon),
         make_fault("fix_connection_reset", reset_connection),
         make_fault("fix_connection_stall", stall_connection),
