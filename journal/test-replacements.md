@@ -183,6 +183,9 @@ A model that wrote none of the changes read the differences in `tests`, `clients
 and `scripts`. No mutant or model case was deleted, and no seed count or recorded digest changed. It read the
 re-anchored mutants, but did not run them. No restored test found a defect in the product.
 
+A wrong verdict: it accepted the deletion of the libraries' exclusion lists and their tests, because the sequencer refuses
+such a reconnect. A new generation has no login records, as a model tester showed. The lists are back, with tests.
+
 ### Weaker, and restored
 
 | Change | What it would have missed | Now |
@@ -205,10 +208,11 @@ re-anchored mutants, but did not run them. No restored test found a defect in th
 | The history checker lets no other session's end marker close an early order | The simulator requires a conflict if another login began after its arrival. The libraries send no early orders, so the bench's check is unchanged |
 | `ClientView` accepts Unknown for a live order | Only if it was unanswered, the grant shows another client, and Open follows at once |
 | A filter of an interrupted takeover cancels nothing | It selects no later order, and `log_out` fails |
-| A moved account that the client does not use allows the automatic return | The return is a reconnect, which cannot take that account |
+| A moved account that the client does not use allows the automatic return | The return is a reconnect, which excludes that account |
 | A FIX order after a roll is refused until the Heartbeat, or before the Logon answer in the day's first 120 s | No order from before the close enters, with any clock, and none after the Heartbeat is stale |
 | A FIX resend that may be a duplicate frees its ClOrdID only if it precedes the open by 1 s, or by 2 s with whole seconds. Its test's age rose from 1–2 s to 3 s | The margin is safe for an order in transit at the open. A new case has 1.5 s, with milliseconds |
 | FIX tests acknowledge their reports before a crash | Others require that each unacknowledged report repeats |
+| After seeds 289 and 2000 failed, the FIX simulation opens a day as an admin node does | Its earlier open was that of release 0.2.0. The failure is real on such a day, after a gateway restart and a clock step, and no test covers it |
 | K5's test expects `history_unavailable` | The loss remains, and is reported |
 
 ### As strict or stricter
@@ -220,6 +224,9 @@ re-anchored mutants, but did not run them. No restored test found a defect in th
 | The history checker no longer gives an earlier day's execution to another client's order with its id | It removes a false finding; the execution is still checked against its trade |
 | It also waits for a marker without a rejected early order before it fixes a day's first id | As strict for a history without early orders |
 | `test_status_names_the_node_whose_links_are_broken` waits for the gateway's gauge | As strict. Each end has a gauge, and `status` shows the first, so the old order was no promise |
+| After seed 185 failed, the FIX checker judges a repeat by its latest copy | As strict as the rule: an answer covers only what preceded its TestRequest. A repeat after an acknowledged copy still fails |
+| The login checker needs no decision of the sequencer for an excluded account | As strict: only the client's own packet excludes, and a grant still needs its decision |
+| `vote_after_power_loss` has a second substitution against a crash | As strict: it must still fail P4, at a seed that passes without it |
 | Late logins are modelled by unread input instead of ages; `SupersededAccountTest` and `RefusedAccountTest` use a refused reconnect | The same assertions |
 | Unnamed day commands, the kill's row, refused FIX Logons, and the expected failures that now pass | Stricter |
 | The simulator and the audit draw new faults and logins | Every earlier required counter is still required |
