@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/time.h"
+#include "gateway/day/session_day.h"
 #include "wire/order_messages.h"
 
 // The fixed-size messages between a client's session and its accounts.
@@ -124,10 +125,12 @@ class ReportSink {
 
   /// Queues `report`. It never calls back into an account.
   virtual void on_report(const ClientReport& report) = 0;
+  [[nodiscard]] const SessionDay& get_day() const { return day_; }
 
   PendingCounts pending_counts;  // Its accounts maintain them.
-  /// The stream has started a day, but the client has not been told. Its accounts approve nothing.
-  bool is_day_start_due = false;
+
+ protected:
+  SessionDay day_;  // In the base, so that an order reads it without a virtual call.
 };
 
 /// Where an account's reports go.

@@ -36,7 +36,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       sequencer_{node, make_sequencer_node()},
       engines_{make_engine_links(node, now_)},
       context_{node.config.gateway, stream_.get_reference_data(), gaps_, now_, engines_,
-               {node.metrics}},
+               {node.metrics},      gateway::MarketDay{stream_}},
       accounts_{context_, node.genesis.accounts},
       ownership_{node, context_, accounts_, sequencer_, stream_},
       reconciler_{context_, accounts_, stream_, ownership_},
@@ -44,7 +44,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       order_id_lookups_{context_, sequencer_, stream_, queries_},
       withdrawals_{context_, accounts_, sequencer_, ownership_},
       health_{node_, sequencer_, engines_},
-      server_{node, now_, stream_, health_, connection_transport, *this},
+      server_{node, now_, stream_, context_.day, health_, connection_transport, *this},
       risk_check_timer_{node.metrics, OrderStage::kRiskCheck},
       channel_reset_count_{node.metrics.add_counter("gateway_channel_resets_total",
                                                     "Channels that a replica group closed")},
@@ -178,7 +178,7 @@ void Gateway::submit_query(Account& account, gateway::Client& client,
 }
 
 void Gateway::replay_day(Account& account, gateway::Client& client) {
-  if (queries_.is_day_inherited()) {
+  if (context_.day.is_inherited()) {
     account.await_executed_order_id();
   }
   queries_.replay_day(account, client);
@@ -209,7 +209,7 @@ bool Gateway::is_new_request(const Account& account, const gateway::ClientReques
   }
   const FenceReply& reply = account.get_first_fence_replies()[to_underlying(*engine_id)];
   return reply.epoch != Epoch{} && request.order_id > reply.highest_order_id &&
-         reply.day_number == context_.reference_data.get_market_state().day_number;
+         reply.day_number == context_.day.get_number();
 }
 
 bool Gateway::is_window_exceeded(const gateway::PendingCounts& counts) const {
@@ -319,17 +319,10 @@ void Gateway::on_control_event(const StreamEvent& event) {
   accounts_.flush_responses();
   if (event.account_id == kNoAccount) {
     if (event.type == EventType::kMarketChanged) {
-      queries_.on_market_changed(event);
-      const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
-      for (EngineLink& engine : engines_) {
-        engine.confirm_day(day_number);
-      }
-      accounts_.visit_all([&](Account& account) {
-        account.start_day(day_number);
-        accounts_.mark_changed(account);
-      });
+      on_market_changed(event);
+    } else if (event.type == EventType::kCredentialChanged) {
+      sessions_.on_credential_changed(event);
     }
-    sessions_.on_reference_event(event);
     return;
   }
   apply_account_event(event);
@@ -338,6 +331,19 @@ void Gateway::on_control_event(const StreamEvent& event) {
       (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled)) {
     ownership_.on_epoch_event(*account, event);
   }
+}
+
+// Sessions are last, because the rejects of an account's held requests precede the start of day.
+void Gateway::on_market_changed(const StreamEvent& event) {
+  context_.day.on_market_changed(event.sequence, now_.wall);
+  for (EngineLink& engine : engines_) {
+    engine.confirm_day(context_.day.get_number());
+  }
+  accounts_.visit_all([this](Account& account) {
+    account.start_day(context_.day.get_number());
+    accounts_.mark_changed(account);
+  });
+  sessions_.on_market_changed(event);
 }
 
 void Gateway::on_stream_reset() {

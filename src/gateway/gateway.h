@@ -102,6 +102,7 @@ class Gateway final : public Node,
                          Sequence day_start) override;
   void apply_account_event(const StreamEvent& event);
   void on_control_event(const StreamEvent& event);
+  void on_market_changed(const StreamEvent& event);
 
   void set_time(ClockReading now);
   void update_stream_status();
@@ -116,7 +117,7 @@ class Gateway final : public Node,
   StreamSubscriber stream_;
   ChannelClient sequencer_;
   std::vector<gateway::EngineLink> engines_;  // Indexed by EngineId.
-  const gateway::AccountContext context_;
+  gateway::AccountContext context_;
   gateway::AccountTable accounts_;
   gateway::Ownership ownership_;
   gateway::Reconciler reconciler_;

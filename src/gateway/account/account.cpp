@@ -123,7 +123,7 @@ inline HoldReason Account::check_readiness() const {
   }
   // The last reports of yesterday's orders, of all the session's accounts, precede System Event S,
   // and that precedes the new day's reports.
-  return orders_.has_previous_day_orders() || get_client().sink->is_day_start_due
+  return orders_.has_previous_day_orders() || get_client().sink->get_day().is_start_due()
              ? HoldReason::kReleases
              : HoldReason::kNone;
 }
@@ -131,7 +131,7 @@ inline HoldReason Account::check_readiness() const {
 // Returns RejectReason{} instead of an empty optional, which GCC would pass through the stack.
 inline RejectReason Account::check_rules(const OrderTerms& terms,
                                          const Instrument& instrument) const {
-  if (get_context().reference_data.get_market_state().phase != MarketPhase::kOpen) {
+  if (!get_context().day.get_rules().accepts_orders) {
     return RejectReason::kMarketClosed;
   }
   if (const RejectReason reason = risk_.check_terms(terms, instrument); reason != RejectReason{}) {
@@ -184,8 +184,7 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
     return reject_request(request, reason);
   }
   EngineLink& engine = get_context().get_engine(instrument->engine_id);
-  if (!engine.confirm_day(get_context().reference_data.get_market_state().day_number))
-      [[unlikely]] {
+  if (!engine.confirm_day(get_context().day.get_number())) [[unlikely]] {
     return engine.is_day_overdue() ? reject_request(request, RejectReason::kUnavailable)
                                    : HoldReason::kMarketOpen;
   }
@@ -329,7 +328,7 @@ void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply,
 void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
                                    WallTime commit_time) {
   start_day(reply.day_number);
-  if (reply.day_number == ownership_.get_day_number()) {
+  if (reply.day_number == orders_.get_day_number()) {
     ids_.mark_used(reply.highest_order_id);
   } else {
     orders_.mark_previous_day_orders(EngineSet{}.set(to_underlying(engine_id)));
@@ -381,16 +380,14 @@ void Account::activate_if_complete() {
 }
 
 void Account::start_day(std::uint32_t day_number) {
-  if (day_number > ownership_.get_day_number()) {
+  if (day_number > orders_.get_day_number()) {
     scheduler_.reject_held_requests(RejectReason::kMarketClosed);  // None crosses a day roll.
     has_held_requests_ = false;
     orders_.send_withheld_rejects(RejectReason::kMarketClosed);
-    ownership_.set_day_number(day_number);
     ids_.start_day();
     orders_.mark_previous_day_orders(~ownership_.get_unrestated_engines());
   }
-  orders_.set_ahead_of_stream(ownership_.get_day_number() >
-                              get_context().reference_data.get_market_state().day_number);
+  orders_.advance_day(day_number);
 }
 
 void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {

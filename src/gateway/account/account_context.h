@@ -4,6 +4,7 @@
 
 #include "core/cluster_config.h"
 #include "core/metrics.h"
+#include "gateway/day/market_day.h"
 #include "gateway/orders/engine_link.h"
 #include "gateway/scheduling/gap_tracker.h"
 #include "stream/reference_data.h"
@@ -36,6 +37,7 @@ struct AccountContext {
   const ClockReading& now;        // Of the event that is being handled.
   std::span<EngineLink> engines;  // Indexed by EngineId.
   AccountMetrics metrics;
+  MarketDay day;
 
   [[nodiscard]] EngineLink& get_engine(EngineId engine_id) const {
     return engines[to_underlying(engine_id)];

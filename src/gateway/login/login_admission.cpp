@@ -176,8 +176,7 @@ void LoginAdmission::decide_login(LoginIterator entry) {
       now_.monotonic - login.input_position.time >= context_.config.gateway.client_timeout;
   // Its requests may be of the previous day, whose order ids now mean other orders.
   const bool precedes_day_start =
-      login.has_order_id &&
-      login.input_position.sequence < context_.stream.get_trading_day().start_sequence;
+      login.has_order_id && context_.day.starts_after(login.input_position.sequence);
   const bool can_serve = !is_expired && !precedes_day_start && sessions_.is_accepting_logins() &&
                          !is_unanswerable_probe(login);
   if (const Login* const credentials = can_serve ? authenticate_client(login) : nullptr) {

@@ -102,12 +102,17 @@ class OrderTracker {
   /// cancels as yesterday's.
   void mark_previous_day_orders(EngineSet engines);
 
-  /// `is_ahead` if an engine has started a day that the gateway's stream has yet to reach.
-  void set_ahead_of_stream(bool is_ahead) { is_ahead_of_stream_ = is_ahead; }
+  void advance_day(std::uint32_t day_number) {
+    day_number_ = std::max(day_number_, day_number);
+    is_ahead_of_stream_ = day_number_ > context_.day.get_number();
+  }
+  /// Returns the newest day that the stream or a fence reply has shown.
+  [[nodiscard]] std::uint32_t get_day_number() const { return day_number_; }
+  /// Returns whether an engine has started a day that the gateway's stream has yet to reach.
   [[nodiscard]] bool is_ahead_of_stream() const { return is_ahead_of_stream_; }
   /// Returns whether the client has yet to be told of the day's new series of order ids.
   [[nodiscard]] bool is_ahead_of_client() const {
-    return is_ahead_of_stream_ || client_.sink->is_day_start_due;
+    return is_ahead_of_stream_ || client_.sink->get_day().is_start_due();
   }
 
   /// Returns null unless the order is today's.
@@ -228,6 +233,7 @@ class OrderTracker {
   std::vector<ClientReport> withheld_rejects_;
   MonotonicTime withheld_reject_deadline_;
   std::vector<DeferredReject> deferred_rejects_;
+  std::uint32_t day_number_ = context_.day.get_number();
 };
 
 }  // namespace kestrel::gateway

@@ -51,7 +51,6 @@ class OwnershipState {
   void mark_move_unconfirmed() { move_reject_reason_ = RejectReason::kUnavailable; }
   /// The account was killed at `time` or later.
   void confirm_kill(MonotonicTime time) { takeover_->kill_confirmation_time = time; }
-  void set_day_number(std::uint32_t day_number) { takeover_->day_number = day_number; }
   void set_prior_epoch(Epoch epoch) { takeover_->prior_epoch = epoch; }
 
   [[nodiscard]] AccountState get_state() const { return state_; }
@@ -84,8 +83,6 @@ class OwnershipState {
     return takeover_->first_replies;
   }
 
-  /// Returns the newest day that the stream or a fence reply has shown.
-  [[nodiscard]] std::uint32_t get_day_number() const { return takeover_->day_number; }
   [[nodiscard]] Epoch get_first_epoch() const { return takeover_->first_epoch; }
   /// Absent if the sequencer has sent none.
   [[nodiscard]] std::optional<Epoch> get_prior_epoch() const { return takeover_->prior_epoch; }
@@ -109,7 +106,6 @@ class OwnershipState {
     MonotonicTime overdue_time = MonotonicTime::max();
     MonotonicTime kill_confirmation_time;
     bool are_engines_overdue = false;
-    std::uint32_t day_number = context.reference_data.get_market_state().day_number;
     Epoch first_epoch{};
     std::optional<Epoch> prior_epoch;
     Sequence deactivation_sequence{};

@@ -143,7 +143,7 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
     return true;
   }
   // An answer's next order id and trading day must be of the same day.
-  if (!is_fenced_by_day(account, get_day_number())) {
+  if (!is_fenced_by_day(account, context_.day.get_number())) {
     return false;
   }
   if (!account.was_killed_at(arrival_time)) {
@@ -224,12 +224,6 @@ void AccountQueries::report_highest_order_id(const Account& account, OrderId ord
   }
 }
 
-bool AccountQueries::is_day_inherited() const {
-  const std::optional<Sequence> start_sequence = stream_.get_trading_day().start_sequence;
-  return stream_.get_cursor_generation() > 0 && start_sequence &&
-         get_generation(*start_sequence) < get_generation(stream_.get_applied_sequence());
-}
-
 std::optional<OrderId> AccountQueries::find_executed_order_id(const Account& account) const {
   const Queue& queue = queues_.at(&account);
   return queue.day_replay == DayReplay::kNone ? std::optional{queue.highest_executed_id}
@@ -237,7 +231,7 @@ std::optional<OrderId> AccountQueries::find_executed_order_id(const Account& acc
 }
 
 bool AccountQueries::validate_load(const Account& account, Queue& queue) {
-  if (account.can_replay_executions() && queue.load.day_number == get_day_number()) {
+  if (account.can_replay_executions() && queue.load.day_number == context_.day.get_number()) {
     return true;
   }
   if (queue.load.has_sent_reports && account.get_state() != AccountState::kMoved) {
@@ -255,10 +249,10 @@ void AccountQueries::cancel_load(const Account& account, Queue& queue) {
 }
 
 void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
-  const std::uint32_t day_number = get_day_number();
+  const std::uint32_t day_number = context_.day.get_number();
   if (queue.day_replay == DayReplay::kWaitingForFence && is_fenced_by_day(account, day_number)) {
     queue.day_replay = DayReplay::kFenced;
-    queue.is_fence_report_due = is_day_inherited();
+    queue.is_fence_report_due = context_.day.is_inherited();
     if (!queue.is_fence_report_due) {
       report_fence(account, queue);
     }
@@ -276,7 +270,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
 bool AccountQueries::may_have_day_executions(const Account& account) const {
   // An earlier generation's executions of the day are in no engine's count.
   return stream_.get_cursor_generation() != 0 ||
-         std::ranges::any_of(get_positions(account, get_day_number()),
+         std::ranges::any_of(get_positions(account, context_.day.get_number()),
                              &ExecutionPosition::day_execution_count);
 }
 
@@ -285,7 +279,7 @@ bool AccountQueries::needs_replay(const Account& account, const ouch::AccountQue
     return false;
   }
   if (request.execution_cursor) {
-    return has_missed_executions(get_positions(account, get_day_number()),
+    return has_missed_executions(get_positions(account, context_.day.get_number()),
                                  *request.execution_cursor, stream_.get_cursor_generation());
   }
   return request.is_restated && request.is_of_current_day && may_have_day_executions(account);
@@ -293,21 +287,21 @@ bool AccountQueries::needs_replay(const Account& account, const ouch::AccountQue
 
 void AccountQueries::start_replay(const Account& account, Queue& queue,
                                   const std::optional<ouch::ExecutionCursor>& cursor) {
-  queue.load = {++load_count_, get_day_number()};
+  queue.load = {++load_count_, context_.day.get_number()};
   const Sequence last_sequence = account.get_ledger().last_sequence;
-  const auto positions = get_positions(account, get_day_number());
+  const auto positions = get_positions(account, context_.day.get_number());
   if (cursor) {
     stream_.replay_missed_executions(queue.load.tag, account.get_id(), last_sequence, positions,
                                      *cursor);
   } else {
-    stream_.replay_day_executions(queue.load.tag, account.get_id(), last_sequence, get_day_number(),
-                                  positions);
+    stream_.replay_day_executions(queue.load.tag, account.get_id(), last_sequence,
+                                  context_.day.get_number(), positions);
   }
 }
 
 void AccountQueries::report_fence(const Account& account, const Queue& queue) const {
-  const OrderId order_id =
-      std::max(find_highest_fenced_id(account, get_day_number()), queue.highest_executed_id);
+  const OrderId order_id = std::max(find_highest_fenced_id(account, context_.day.get_number()),
+                                    queue.highest_executed_id);
   account.get_client().send_report({.type = ReportType::kFenced, .order_id = order_id});
 }
 
@@ -326,7 +320,7 @@ void AccountQueries::add_order_identity(const StreamEvent& event, ClientReport& 
   if (const Instrument* instrument = context_.reference_data.find_instrument(trade.instrument_id)) {
     report.side = trade.side;
     report.symbol = instrument->symbol;
-    report.execution_day = day_history_.find_earlier_day(event.sequence);
+    report.execution_day = context_.day.find_earlier_day(event.sequence);
     report.cursor_generation = stream_.find_cursor_generation(event.sequence);
   }
 }
@@ -351,18 +345,14 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
     response.account_epoch = account.get_ledger().epoch;
     response.prior_epoch = account.get_prior_epoch();
     response.account_id = response.prior_epoch ? std::optional{account.get_id()} : std::nullopt;
-    const TradingDay& day = stream_.get_trading_day();
-    response.day_start_sequence = day.is_start_omitted() ? std::nullopt : day.start_sequence;
+    response.day_start_sequence = context_.day.find_start_sequence();
   }
   if (request.is_restated && account.get_state() == AccountState::kActive) {
     response.epoch = account.get_epoch();
   }
   if (request.is_restated || request.is_balance_query) {
-    response.trading_day = get_day_number();
-    response.day_start_time = day_history_.find_start_time(get_day_number())
-                                  .value_or(stream_.get_trading_day().start_time)
-                                  .time_since_epoch()
-                                  .count();
+    response.trading_day = context_.day.get_number();
+    response.day_start_time = context_.day.get_start_time().time_since_epoch().count();
   }
   if (request.is_balance_query) {
     add_balance(account, response);

@@ -7,7 +7,6 @@
 
 #include "gateway/account/account.h"
 #include "gateway/account_port.h"
-#include "gateway/queries/day_history.h"
 #include "stream/client/stream_subscriber.h"
 
 namespace kestrel::gateway {
@@ -30,20 +29,12 @@ class AccountQueries {
   void on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
                          std::span<const Epoch> epochs, ReplayStatus status, Sequence day_start);
   void discard_queries(const Account& account);
-  void on_market_changed(const StreamEvent& event) {
-    // Before its first join, the stream may deliver events of any age.
-    day_history_.on_market_changed(
-        stream_.get_trading_day(), event.sequence,
-        stream_.is_ready() ? std::optional{context_.now.wall} : std::nullopt);
-  }
 
   /// Returns whether the replay of the day has yet to send kFenced.
   [[nodiscard]] bool is_waiting_for_fence(const Account& account) const;
   /// Sends kFenced with `order_id` for a moved account, unless its fence replies came first.
   void report_highest_order_id(const Account& account, OrderId order_id, bool is_lower_bound);
 
-  /// Returns whether an earlier generation started the trading day.
-  [[nodiscard]] bool is_day_inherited() const;
   /// Returns the highest order id in the replay of the day, or std::nullopt until that has ended.
   [[nodiscard]] std::optional<OrderId> find_executed_order_id(const Account& account) const;
 
@@ -80,9 +71,6 @@ class AccountQueries {
     }
   };
 
-  [[nodiscard]] std::uint32_t get_day_number() const {
-    return context_.reference_data.get_market_state().day_number;
-  }
   /// Returns false if the load was canceled, because its account or day has changed.
   bool validate_load(const Account& account, Queue& queue);
   void cancel_load(const Account& account, Queue& queue);
@@ -103,7 +91,6 @@ class AccountQueries {
   const AccountContext& context_;
   StreamSubscriber& stream_;
   boost::unordered_flat_map<const Account*, Queue> queues_;
-  DayHistory day_history_;
   std::size_t waiting_count_ = 0;
   std::uint64_t load_count_ = 0;
   Metric& restated_count_;

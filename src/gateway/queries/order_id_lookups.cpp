@@ -49,7 +49,7 @@ void OrderIdLookups::on_engine_reply(const OrderIdReply& reply) {
   if (--lookup.unanswered_count > 0) {
     return;
   }
-  if (lookup.has_stale_reply || !queries_.is_day_inherited()) {
+  if (lookup.has_stale_reply || !context_.day.is_inherited()) {
     return finish_lookup(lookup, /*is_lower_bound=*/false);
   }
   // Without positions, the replay has only the executions of earlier generations.
@@ -75,7 +75,7 @@ void OrderIdLookups::on_execution_page(std::uint64_t tag, EventSpan reports, Rep
 }
 
 void OrderIdLookups::finish_lookup(Lookup& lookup, bool is_lower_bound) {
-  if (lookup.has_stale_reply || lookup.day_number != get_day_number()) {
+  if (lookup.has_stale_reply || lookup.day_number != context_.day.get_number()) {
     lookup.send_time = context_.now.monotonic + kRetryInterval;
   } else {
     queries_.report_highest_order_id(*lookup.account, lookup.highest_order_id, is_lower_bound);
@@ -105,7 +105,7 @@ void OrderIdLookups::send_requests(std::uint64_t tag, Lookup& lookup) {
   lookup = {.account = lookup.account,
             .min_epoch = lookup.min_epoch,
             .send_time = MonotonicTime::max(),
-            .day_number = get_day_number(),
+            .day_number = context_.day.get_number(),
             .unanswered_count = context_.engines.size()};
   if (lookup.min_epoch == Epoch{}) {
     // No account has this epoch, and the refusal has the current one.

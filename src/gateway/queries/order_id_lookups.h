@@ -46,9 +46,6 @@ class OrderIdLookups {
     OrderId highest_order_id{};
   };
 
-  [[nodiscard]] std::uint32_t get_day_number() const {
-    return context_.reference_data.get_market_state().day_number;
-  }
   void send_requests(std::uint64_t tag, Lookup& lookup);
   /// Reports the result, or schedules a retry if it is stale.
   void finish_lookup(Lookup& lookup, bool is_lower_bound);

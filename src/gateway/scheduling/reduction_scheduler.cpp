@@ -175,7 +175,7 @@ EngineSet ReductionScheduler::select_mass_cancel_engines(OrderId order_id) const
   EngineSet engines;
   for (std::size_t index = 0; const FenceReply& reply : ownership_.get_first_replies()) {
     engines[index++] =
-        reply.day_number != ownership_.get_day_number() || reply.highest_order_id < order_id;
+        reply.day_number != orders_.get_day_number() || reply.highest_order_id < order_id;
   }
   return engines & ~ownership_.get_unrestated_engines();
 }

@@ -156,7 +156,7 @@ void ConnectionTable::update_previous_day_input(Connection& connection) {
   }
   connection.has_previous_day_input = true;
   if (connection.session != nullptr) {
-    connection.session->has_previous_day_input = true;
+    connection.session->set_previous_day_input(true);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "core/connection.h"
 #include "core/metrics.h"
 #include "gateway/account_port.h"
+#include "gateway/day/market_day.h"
 #include "stream/client/stream_subscriber.h"
 
 namespace kestrel::gateway {
@@ -15,6 +16,7 @@ struct ServerContext {
   const ClusterConfig& config;
   const ClockReading& now;  // Of the event that is being handled.
   StreamSubscriber& stream;
+  const MarketDay& day;
   ConnectionTransport& transport;
   AccountPort& accounts;
   Metrics& metrics;

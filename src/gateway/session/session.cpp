@@ -110,11 +110,9 @@ inline void Session::send_report(const auto& report) {
 
 void Session::start(const LoginTerms& terms, const AccountIndexSet& excluded_indexes) {
   terms_ = terms;
-  day_number_ = context_.reference_data.get_market_state().day_number;
-  report_market_phase(MarketPhase::kOpen);
-  if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
-    report_market_phase(MarketPhase::kClosed);
-  }
+  day_.on_login(context_.day.get_number());
+  report_event(ouch::EventCode::kStartOfDay);
+  report_event(context_.day.get_rules().event_code);
   open_accounts(excluded_indexes);
 }
 
@@ -178,7 +176,7 @@ void Session::reject_request(const auto& request, RejectReason reason) {
 
 // A reject would be wrong for a resend, and after the start of day it would name a new order.
 void Session::refuse_previous_day_request(const Slot& slot, const auto& request) {
-  if (is_day_start_due && request.order_id > slot.max_previous_day_id) {
+  if (day_.is_start_due() && request.order_id > slot.max_previous_day_id) {
     reject_request(request, RejectReason::kMarketClosed);
   } else {
     end_previous_day_input();  // The start of day tells the client not to resend.
@@ -219,12 +217,11 @@ void Session::dispatch_request(const Request& request) {
       if (slot.has_login_conflict) [[unlikely]] {
         converted.refuse_order();
       }
-      if (has_previous_day_input) [[unlikely]] {
+      if (day_.has_previous_input()) [[unlikely]] {
         return refuse_previous_day_request(slot, request);
       }
       if constexpr (requires { request.expected_day; }) {
-        if (request.expected_day != 0 &&
-            request.expected_day != context_.reference_data.get_market_state().day_number)
+        if (request.expected_day != 0 && request.expected_day != context_.day.get_number())
             [[unlikely]] {
           return reject_request(request, RejectReason::kMarketClosed);
         }
@@ -245,7 +242,7 @@ void Session::dispatch_request(const Request& request) {
 
 void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
   // An answer can force the start of day, after which no unread order can be rejected.
-  if (has_previous_day_input && is_day_start_due && !query.is_restated &&
+  if (day_.has_previous_input() && day_.is_start_due() && !query.is_restated &&
       deferred_queries_.size() < kMaxDeferredQueryCount) {
     return deferred_queries_.push_back(query);
   }
@@ -322,41 +319,40 @@ void Session::reject_held_orders() {
   }
 }
 
-void Session::on_market_changed(MarketState market) {
+void Session::on_market_changed(const StreamEvent& event) {
+  const auto market = event.get_body<MarketState>();
   report_day_start();
-  if (market.phase == MarketPhase::kOpen) {
-    if (market.day_number > std::exchange(day_number_, market.day_number) + 1) {
-      return abort("this gateway skipped a trading day");  // A rejoin has only the newest open.
-    }
-    if (connection_id && may_have_unread_resends_) {
-      abort("the trading day changed directly after a resume");
-    }
-    for (Slot& slot : slots_) {
-      slot.max_previous_day_id =
-          std::max(std::exchange(slot.max_received_id, {}), slot.max_resent_id);
-      if (slot.recovery && slot.recovery->has_withheld_reports()) {
-        abort("the trading day changed during the restatement");
-      } else if (slot.recovery) {
-        slot.recovery->on_day_start();
-        flush_recovery(slot);
-      }
-    }
-    max_unbound_ids_.clear();
-    is_day_start_due = true;
-    try_report_day_start();
-  } else {
-    report_market_phase(market.phase);
+  if (!is_day_start(event)) {
+    return report_event(get_phase_rules(market.phase).event_code);
   }
+  if (!day_.on_market_open(market.day_number)) {
+    return abort("this gateway skipped a trading day");  // A rejoin has only the newest open.
+  }
+  if (connection_id && may_have_unread_resends_) {
+    abort("the trading day changed directly after a resume");
+  }
+  for (Slot& slot : slots_) {
+    slot.max_previous_day_id =
+        std::max(std::exchange(slot.max_received_id, {}), slot.max_resent_id);
+    if (slot.recovery && slot.recovery->has_withheld_reports()) {
+      abort("the trading day changed during the restatement");
+    } else if (slot.recovery) {
+      slot.recovery->on_day_start();
+      flush_recovery(slot);
+    }
+  }
+  max_unbound_ids_.clear();
+  try_report_day_start();
 }
 
 void Session::end_previous_day_input() {
-  has_previous_day_input = false;
+  day_.set_previous_input(false);
   try_report_day_start();
   submit_deferred_queries();
 }
 
 void Session::try_report_day_start() {
-  if (!has_previous_day_input && std::ranges::none_of(slots_, [this](const Slot& slot) {
+  if (!day_.has_previous_input() && std::ranges::none_of(slots_, [this](const Slot& slot) {
         return context_.accounts.has_previous_day_orders(*slot.account);
       })) {
     report_day_start();
@@ -364,20 +360,18 @@ void Session::try_report_day_start() {
 }
 
 void Session::report_day_start() {
-  if (std::exchange(is_day_start_due, false)) {
-    day_start_sequence_number_ = reports.get_next_sequence_number();
-    report_market_phase(MarketPhase::kOpen);
+  if (day_.is_start_due()) {
+    day_.on_start_reported(reports.get_next_sequence_number());
+    report_event(ouch::EventCode::kStartOfDay);
     if (!connection_id) {
       request_close(SessionState::kAborted);  // A resume at the next report would skip the event.
     }
   }
 }
 
-void Session::report_market_phase(MarketPhase phase) {
-  if (phase != MarketPhase::kClosing) {
-    send_report(ouch::SystemEvent{
-        ouch::to_timestamp(context_.now.wall),
-        phase == MarketPhase::kOpen ? ouch::EventCode::kStartOfDay : ouch::EventCode::kEndOfDay});
+void Session::report_event(std::optional<ouch::EventCode> event_code) {
+  if (event_code) {
+    send_report(ouch::SystemEvent{ouch::to_timestamp(context_.now.wall), *event_code});
   }
 }
 
@@ -472,7 +466,7 @@ void Session::continue_replays() {
 
 void Session::record_unbound_id(std::size_t account_index, const ClientRequest& request) {
   if (request.type < RequestType::kCancel && request.order_id <= kMaxSparseOrderId &&
-      !is_day_start_due && !has_previous_day_input) {
+      !day_.is_start_due() && !day_.has_previous_input()) {
     OrderId& max_id = max_unbound_ids_[account_index];
     max_id = std::max(max_id, request.order_id);
   }

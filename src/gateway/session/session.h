@@ -8,6 +8,7 @@
 
 #include "core/connection.h"
 #include "gateway/account_port.h"
+#include "gateway/day/market_day.h"
 #include "gateway/session/plain_recovery.h"
 #include "gateway/session/report_log.h"
 #include "gateway/work_list.h"
@@ -36,6 +37,7 @@ struct DirtyTag;
 struct SessionContext {
   const ClockReading& now;
   const ReferenceData& reference_data;
+  const MarketDay& day;
   AccountPort& accounts;
   ConnectionTransport& transport;
   WorkList<Session, DirtyTag>& dirty_sessions;
@@ -71,7 +73,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_resume(InputPosition input_position);
   /// Continues the replays that wait for the client to read, and a postponed start of day.
   void on_output_written() {
-    if (is_day_start_due) [[unlikely]] {
+    if (day_.is_start_due()) [[unlikely]] {
       try_report_day_start();
     }
     if (!waiting_indexes_.empty()) [[unlikely]] {
@@ -84,12 +86,12 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// The session may outlast a change of its login, and a later approval would pass the engines'
   /// control check.
   void reject_held_orders();
-  /// A client resends its unanswered requests after a resume, so it must have seen the day start.
   [[nodiscard]] bool can_resume_at(std::uint64_t sequence_number) const {
-    return is_accepted_ && state == SessionState::kOpen && !is_day_start_due &&
-           sequence_number > day_start_sequence_number_;
+    return is_accepted_ && state == SessionState::kOpen && day_.can_resume_at(sequence_number);
   }
-  void on_market_changed(MarketState market);
+  void on_market_changed(const StreamEvent& event);
+  /// Copies the flag of its connection.
+  void set_previous_day_input(bool has_input) { day_.set_previous_input(has_input); }
   /// Sends the start of day, if only that input delayed it.
   void end_previous_day_input();
   /// Submits the queries that wait for the end of that input.
@@ -123,7 +125,6 @@ class Session final : public Client, public ListHook<DirtyTag> {
   ReportLog reports;
   std::optional<ConnectionId> connection_id;
   SessionState state = SessionState::kOpen;
-  bool has_previous_day_input = false;  // A copy of its connection's.
   const soup::SessionName name;
   const Username username;
   MonotonicTime resume_deadline;  // Applies while there is no connection.
@@ -154,7 +155,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void open_accounts(const AccountIndexSet& excluded_indexes = {});
   void on_account_moved(std::size_t account_index);
   void report_move(Slot& slot);
-  void report_market_phase(MarketPhase phase);
+  void report_event(std::optional<ouch::EventCode> event_code);
   /// Waits for the last requests and reports of the previous day, whose order ids the event frees.
   void try_report_day_start();
   /// Does nothing unless the event is due.
@@ -174,7 +175,6 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void send_report(const auto& report);
 
   RecoveryMode mode_ = RecoveryMode::kUndecided;
-  std::uint32_t day_number_ = 0;  // The client derives it by counting System Events.
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;
@@ -184,9 +184,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool has_client_left_ = false;
   bool is_login_disabled_ = false;
   SessionContext context_;
-  std::vector<Slot> slots_;                      // Indexed by UserRefIdx.
-  std::vector<std::uint8_t> waiting_indexes_;    // Of the replays that wait for output capacity.
-  std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
+  std::vector<Slot> slots_;                    // Indexed by UserRefIdx.
+  std::vector<std::uint8_t> waiting_indexes_;  // Of the replays that wait for output capacity.
   const char* abort_cause_ = nullptr;
   LoginTerms terms_;
   ByteBuffer grant_packets_;  // Until Login Accepted.

@@ -17,7 +17,8 @@ class SessionServer final : private ConnectionListener {
  public:
   /// `now` is the time of the event that is being handled.
   SessionServer(const NodeContext& node, const ClockReading& now, StreamSubscriber& stream,
-                HealthMonitor& health, ConnectionTransport& transport, AccountPort& accounts);
+                const MarketDay& day, HealthMonitor& health, ConnectionTransport& transport,
+                AccountPort& accounts);
 
   void on_connect(ConnectionId connection_id) { connections_.add_connection(connection_id); }
   void on_data(ConnectionId connection_id, Bytes bytes);

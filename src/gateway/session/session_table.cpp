@@ -51,6 +51,7 @@ Session* SessionTable::start_session(const PendingLogin& login, const Login& cre
   fmt::format_to(name.data(), "{:010X}", ++session_number_ & kSessionNumberMask);
   const SessionContext context{now_,
                                context_.stream.get_reference_data(),
+                               context_.day,
                                context_.accounts,
                                context_.transport,
                                dirty_sessions_,
@@ -102,7 +103,7 @@ Session* SessionTable::resume_session(const PendingLogin& login) {
 void SessionTable::attach_session(Connection& connection, Session& session) {
   connection.session = &session;
   session.connection_id = connection.id;
-  session.has_previous_day_input = connection.has_previous_day_input;
+  session.set_previous_day_input(connection.has_previous_day_input);
   session.mark_dirty();
 }
 
@@ -138,7 +139,7 @@ bool SessionTable::continue_login(Connection& connection) {
 
 void SessionTable::detach_session(Session& session) {
   session.connection_id.reset();
-  session.has_previous_day_input = false;
+  session.set_previous_day_input(false);
   session.resume_deadline = now_.monotonic + context_.config.gateway.resume_timeout;
   resume_deadlines_.emplace_back(session.resume_deadline, session.name);
   context_.request_timer(session.resume_deadline);
@@ -212,14 +213,6 @@ void SessionTable::abort_sessions() {
   flush_sessions();
 }
 
-void SessionTable::on_reference_event(const StreamEvent& event) {
-  if (event.type == EventType::kCredentialChanged) {
-    on_credential_changed(event);
-  } else if (event.type == EventType::kMarketChanged) {
-    on_market_changed(event.get_body<MarketState>());
-  }
-}
-
 // A rejoin gets only a login's newest change, which may follow its disabling.
 void SessionTable::on_credential_changed(const StreamEvent& event) {
   const auto credential = event.get_body<Credential>();
@@ -237,13 +230,13 @@ void SessionTable::on_credential_changed(const StreamEvent& event) {
   }
 }
 
-void SessionTable::on_market_changed(MarketState market) {
-  const bool is_open = market.phase == MarketPhase::kOpen;
+void SessionTable::on_market_changed(const StreamEvent& event) {
+  const bool is_open = is_day_start(event);
   if (is_open) {
     connections_.on_market_open();
   }
   for (auto& [name, session] : sessions_) {
-    session.on_market_changed(market);
+    session.on_market_changed(event);
     const Connection* const connection = connections_.find_connection(session.connection_id);
     if (is_open && connection != nullptr && connection->is_paused()) {
       session.abort("the trading day changed while requests were unread");

@@ -35,7 +35,8 @@ class SessionTable {
   void abort_sessions();
 
   /// Ends the sessions of a disabled login, and reports the market's close and open.
-  void on_reference_event(const StreamEvent& event);
+  void on_credential_changed(const StreamEvent& event);
+  void on_market_changed(const StreamEvent& event);
   /// The reference events that follow are the newest of a skipped range.
   void on_stream_reset() { rejoin_sequence_ = context_.stream.get_applied_sequence(); }
 
@@ -58,9 +59,6 @@ class SessionTable {
   bool continue_login(Connection& connection);
   void leave_session(Connection& connection);
   void continue_logout(Connection& connection);
-
-  void on_credential_changed(const StreamEvent& event);
-  void on_market_changed(MarketState market);
 
   void flush_session(Session& session);
   void end_session(Session& session);
