@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/hana/functional/overload.hpp>
 
 #include "gateway/queries/exposure_queries.h"
+#include "wire/message_routes.h"
 
 namespace kestrel {
 namespace {
@@ -276,19 +278,18 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
     ownership_.on_sequencer_reset();
     order_id_lookups_.on_sequencer_reset();
   }
+  const auto handlers = boost::hana::overload(
+      [this](const AcquireReply& reply) {
+        ownership_.on_acquire_reply(reply);
+        order_id_lookups_.on_acquire_reply(reply);
+      },
+      [this](const ConditionalLoginReply& reply) { ownership_.on_login_reply(reply); },
+      [this](const WithdrawalRequest& request) { withdrawals_.on_request(request); },
+      [this](const AdminReply& reply) { withdrawals_.on_reply(reply); },
+      [](const TokenAcquireReply&) {});  // Only an earlier release's log produces it.
   for (Bytes message = consume_message(delivery.messages); !message.empty();
        message = consume_message(delivery.messages)) {
-    const MessageType type = get_message_type(message);
-    if (type == MessageType::kAcquireReply) {
-      ownership_.on_acquire_reply(load_value<AcquireReply>(message));
-      order_id_lookups_.on_acquire_reply(load_value<AcquireReply>(message));
-    } else if (type == MessageType::kConditionalLoginReply) {
-      ownership_.on_login_reply(load_value<ConditionalLoginReply>(message));
-    } else if (type == MessageType::kWithdrawalRequest) {
-      withdrawals_.on_request(load_value<WithdrawalRequest>(message));
-    } else if (type == MessageType::kAdminReply) {
-      withdrawals_.on_reply(load_value<AdminReply>(message));
-    }
+    SequencerToGateway::visit_message(message, handlers);
   }
 }
 
@@ -333,7 +334,7 @@ void Gateway::on_control_event(const StreamEvent& event) {
   }
 }
 
-// Sessions are last, because the rejects of an account's held requests precede the start of day.
+// Sessions are last, because the start of day waits for the orders that start_day marks.
 void Gateway::on_market_changed(const StreamEvent& event) {
   context_.day.on_market_changed(event.sequence, now_.wall);
   for (EngineLink& engine : engines_) {

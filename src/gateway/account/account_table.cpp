@@ -1,7 +1,10 @@
 #include "gateway/account/account_table.h"
 
 #include <algorithm>
+#include <boost/hana/functional/overload.hpp>
 #include <utility>
+
+#include "wire/message_routes.h"
 
 namespace kestrel::gateway {
 
@@ -144,32 +147,33 @@ inline void AccountTable::apply_response(const EngineResponse& response) {
 }
 
 void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime commit_time) {
-  if (get_message_type(message) == MessageType::kOpenOrder) {
-    const auto order = load_value<OpenOrder>(message);
-    if (Account* const account = find_by_epoch(order.account_id, order.epoch)) {
-      account->on_open_order(engine_id, order, context_.get_engine(engine_id).get_entry_time());
-    }
-  } else if (get_message_type(message) == MessageType::kDayReply) {
-    context_.get_engine(engine_id).on_day_reply(load_value<DayReply>(message).day_number);
-  } else if (get_message_type(message) == MessageType::kCredentialReply) {
-    context_.get_engine(engine_id).on_credential_reply(load_value<CredentialReply>(message));
-  } else if (get_message_type(message) == MessageType::kOrderIdReply) {
-    order_id_replies_.push_back(load_value<OrderIdReply>(message));
-  } else if (get_message_type(message) == MessageType::kFenceReply) {
-    const auto reply = load_value<FenceReply>(message);
-    context_.get_engine(engine_id).on_fence_reply(reply);
-    Account* const account = reply.is_kill ? find_current(reply.account_id)
-                                           : find_by_epoch(reply.account_id, reply.epoch);
-    if (account == nullptr) {
-      return;
-    }
-    if (reply.is_kill) {
-      account->on_kill_fence_reply(engine_id, reply, commit_time);
-    } else {
-      account->on_fence_reply(engine_id, reply, commit_time);
-    }
-    mark_changed(*account);
-  }
+  EngineLink& engine = context_.get_engine(engine_id);
+  const auto handlers = boost::hana::overload(
+      [&](const OpenOrder& order) {
+        if (Account* const account = find_by_epoch(order.account_id, order.epoch)) {
+          account->on_open_order(engine_id, order, engine.get_entry_time());
+        }
+      },
+      [&](const FenceReply& reply) {
+        engine.on_fence_reply(reply);
+        Account* const account = reply.is_kill ? find_current(reply.account_id)
+                                               : find_by_epoch(reply.account_id, reply.epoch);
+        if (account == nullptr) {
+          return;
+        }
+        if (reply.is_kill) {
+          account->on_kill_fence_reply(engine_id, reply, commit_time);
+        } else {
+          account->on_fence_reply(engine_id, reply, commit_time);
+        }
+        mark_changed(*account);
+      },
+      [&](const DayReply& reply) { engine.on_day_reply(reply.day_number); },
+      [&](const CredentialReply& reply) { engine.on_credential_reply(reply); },
+      [&](const OrderIdReply& reply) { order_id_replies_.push_back(reply); },
+      [](const SupersededOrderResponse&) {},  // Only an earlier release's log produces it.
+      [](const OrderResponse&) {}, [](const EntryStamp&) {});  // See on_engine_messages.
+  EngineToGateway::visit_message(message, handlers);
 }
 
 void AccountTable::retry_requests(Account& account) {
