@@ -68,3 +68,23 @@ do hold references, but no order touches them unless a request is held.
 `Account` keeps the decision of the request whose turn it is, and 69 methods, many of which forward one call. The gateway's replay takes
 2,126 instructions a request, against 2,131 in 0.3.1; that figure includes the new logins and message layouts. The nine mutants of this
 code are still caught.
+
+## One owner for the trading day
+
+Accounts, queries and sessions each read the day from the reference data, three places tested the phase, and a session's progress
+through the day roll was in public flags that three layers used. An account's day number was in `OwnershipState`, and the flag derived
+from it in `OrderTracker`.
+
+| Option | Verdict |
+|---|---|
+| One object with the day of every engine, account and session | Not built: an order would look up flags that are now in cache lines that it already touches |
+| A class for each of the four scopes | Not built: `EngineLink`'s fields were already private, and an account's are split between hot and cold lines |
+| **`MarketDay` for the stream and `SessionDay` for a client, with the account's day in `OrderTracker`** | Chosen |
+
+`get_phase_rules` is an exhaustive switch, so a new phase does not compile without its rules. The replies of engines and the sequencer
+are dispatched over the lists of `wire/message_routes.h`, for the same reason. The code grew by about 55 lines, for the two classes'
+accessors and contracts.
+
+Callgrind counts 2,188.3 instructions a request before and 2,188.4 after, in `replay_gateway`. The count includes the destruction of
+one replay and the construction of the next, so it is not comparable with the one above. Seeds 1 to 3,000, with 5,722 day rolls, give the
+same traffic digest and the same counters before and after.
