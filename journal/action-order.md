@@ -21,8 +21,10 @@ Only the last was built; the others failed on paper.
 The caller reads the clock once, passing the action's age by its own monotonic clock, and sends the result with every attempt.
 The sequencer stores the issue time of each setting's last change, and refuses an older one.
 
-- The reading is taken after the question is sent, so it errs late. An action that had returned therefore never supersedes the
-  next. A reading whose round trip took over 250 ms is repeated, which bounds the other error.
+- The reading is taken after the question is sent, so it is late by up to its round trip. One that took over 250 ms is repeated,
+  up to three in all. Accepting the third as it was [failed on a slow link](bugs/late-issue-time.md). Subtracting its excess
+  round trip failed too: the action then looked older than an earlier one. So an issue time is an interval, whose start is
+  checked and whose end is stored.
 - It goes through the log, and not to the leader's clock, because the log's wall time is corrected by peers and can stand still.
   Each reading adds 1 ns, and ages under 100 ms count as 0, so sequential actions work while it does.
 - A kill reads no clock, so it waits for nothing. It counts as issued at its commit, which errs toward staying killed.

@@ -115,7 +115,8 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
     if (batch.size() == 1) {
-      channel_.send_message(OrderedAdminRequest{.issue_time = key.issue_time, .request = request});
+      channel_.send_message(OrderedAdminRequest{
+          .uncertainty_ms = key.uncertainty_ms, .issue_time = key.issue_time, .request = request});
     } else {
       channel_.send_message(request);
     }

@@ -31,9 +31,11 @@ bool ActionTimes::is_superseded(const AdminRequest& request, WallTime issue_time
 }
 
 void ActionTimes::record_action(const AdminRequest& request, WallTime issue_time,
-                                WallTime entry_time) {
+                                WallTime entry_time, Duration uncertainty) {
   const WallTime now = read_clock(entry_time);
-  const WallTime time = request.event.type == kAccountKilled ? now : std::min(issue_time, now);
+  const WallTime time = request.event.type == kAccountKilled
+                            ? now
+                            : std::min(issue_time, now - uncertainty) + uncertainty;
   for (const Setting& setting : list_settings(request)) {
     settings_by_time_.erase({std::exchange(times_[setting], time), setting});
     settings_by_time_.emplace(time, setting);

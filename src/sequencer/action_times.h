@@ -25,8 +25,10 @@ class ActionTimes {
   [[nodiscard]] WallTime read_clock(WallTime entry_time);
   /// Is false for a kill, and for a request that changes no setting.
   [[nodiscard]] bool is_superseded(const AdminRequest& request, WallTime issue_time) const;
-  /// `request` has applied. A kill counts as issued now, so it supersedes all that are in flight.
-  void record_action(const AdminRequest& request, WallTime issue_time, WallTime entry_time);
+  /// `request` has applied, and was issued at most `uncertainty` after `issue_time`. A kill counts
+  /// as issued now, so it supersedes all that are in flight.
+  void record_action(const AdminRequest& request, WallTime issue_time, WallTime entry_time,
+                     Duration uncertainty = {});
 
   [[nodiscard]] bool is_empty() const { return clock_ == WallTime{}; }
   void save_state(CheckpointWriter& checkpoint) const;

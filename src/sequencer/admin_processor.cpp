@@ -38,7 +38,7 @@ void AdminProcessor::on_message(NodeId peer, const AdminRequest& request, WallTi
 }
 
 void AdminProcessor::on_message(NodeId peer, const OrderedAdminRequest& ordered, WallTime time) {
-  on_request(peer, ordered.request, time, ordered.issue_time);
+  on_request(peer, ordered.request, time, ordered.issue_time, ordered.uncertainty_ms * 1ms);
 }
 
 void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, WallTime time) {
@@ -56,7 +56,7 @@ void AdminProcessor::on_message(NodeId /*peer*/, const AuditRowRelease& release,
 }
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTime time,
-                                std::optional<WallTime> issue_time) {
+                                std::optional<WallTime> issue_time, Duration uncertainty) {
   Batch& batch = batches_[peer];
   if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
     batch.push_back(request);
@@ -69,8 +69,8 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTi
                                  .is_transfer = is_transfer(request.event),
                                  .request_date = get_expiry_date(request, time),
                                  .request_id_high = request.request_id_high};
-  active_.emplace(
-      ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time, issue_time});
+  active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time,
+                                issue_time, uncertainty});
   XXH3_64bits_reset(hash_state_.get());
   resume_request();
 }
@@ -220,6 +220,9 @@ void AdminProcessor::apply_part(std::size_t index) {
     KESTREL_ASSERT(!active_->dry_run, "the dry run missed status {}", event.error());
     return complete_active_request(event.error());
   }
+  if (active_->issue_time && action_times_.is_superseded(active_->batch[0], *active_->issue_time)) {
+    return complete_active_request(kSuperseded);
+  }
   if (event->type == EventType::kWithdrawal) {
     return begin_withdrawal(*event);
   }
@@ -266,9 +269,6 @@ void AdminProcessor::admit_request() {
     end_active_request();
   } else if (const RequestStatus status = check_admission(); status != kOk) {
     refuse_active_request(status);
-  } else if (active_->issue_time &&
-             action_times_.is_superseded(active_->batch[0], *active_->issue_time)) {
-    complete_active_request(kSuperseded);
   } else if (active_->batch.size() > 1) {
     active_->dry_run = std::make_unique<DryRun>(state_);
     begin_phase(&AdminProcessor::check_part);
@@ -314,7 +314,8 @@ RequestStatus AdminProcessor::check_admission() const {
 
 void AdminProcessor::record_ordered_action() {
   const StreamEvent& event = active_->batch[0].event;
-  action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time);
+  action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time,
+                              active_->uncertainty);
   if ((event.type == EventType::kAccountKilled &&
        state_.find_ledger(event.account_id)->is_kill_pending) ||
       (event.type == EventType::kMarketChanged && !is_market_open(event))) {

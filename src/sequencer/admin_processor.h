@@ -63,6 +63,7 @@ class AdminProcessor {
     AccountIndex existing_account_count = 0;
     WallTime time;                       // Of the log entry.
     std::optional<WallTime> issue_time;  // Only of an OrderedAdminRequest.
+    Duration uncertainty{};              // Of `issue_time`.
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;
@@ -70,7 +71,7 @@ class AdminProcessor {
   };
 
   void on_request(NodeId peer, const AdminRequest& request, WallTime time,
-                  std::optional<WallTime> issue_time = std::nullopt);
+                  std::optional<WallTime> issue_time = std::nullopt, Duration uncertainty = {});
 
   void hash_part(std::size_t index);
   void check_part(std::size_t index);

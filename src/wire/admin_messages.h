@@ -33,7 +33,9 @@ struct ActionTimeReply {
 /// the closed market, which follows every trade that the action allows.
 struct OrderedAdminRequest {
   MessageType type = MessageType::kOrderedAdminRequest;
-  std::array<std::uint8_t, 7> padding{};
+  std::array<std::uint8_t, 3> padding{};
+  /// It may have been issued this much after `issue_time`, and supersedes the actions up to then.
+  std::uint32_t uncertainty_ms = 0;
   /// When its caller issued it, by ActionTimeReply::time. The default stands for its commit.
   WallTime issue_time = WallTime::max();
   AdminRequest request;

@@ -42,7 +42,12 @@ def test_delayed_action_does_not_undo_a_later_one(desk):
                                                "account reinstate 1 --issue-time 12")
 
 
-def test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill(cluster, desk):
+@pytest.mark.parametrize("starts_new_generation", [
+    False, pytest.param(True, marks=pytest.mark.xfail(
+        reason="action-across-generations: the command reads the new generation's clock",
+        raises=AssertionError, strict=True))])
+def test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill(cluster, desk,
+                                                                         starts_new_generation):
     first, second = cluster.get_nodes("admin")
     first.kill()
     with subprocess.Popen(
@@ -51,6 +56,9 @@ def test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill(cluster
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as command:
         assert command.stderr.readline()  # It reports that it is waiting.
         desk.run_command(f"account kill 1 --url http://{second.http_address}")
+        if starts_new_generation:
+            cluster.run_command("down")
+            start_new_generation(cluster)
         cluster.start_nodes()
         assert json.loads(command.communicate()[0]).get("code") == "superseded"
     assert desk.fetch_json("account show 1")["killed"]
@@ -69,6 +77,20 @@ def test_request_that_an_isolated_admin_node_holds_does_not_undo_a_later_kill(cl
     assert first.send_request("POST", "/api/v1/account/deposit",
                               '{"account_id": 1, "amount": 1, "request_id": "last"}')[0] == 200
     assert desk.fetch_json("account show 1")["killed"]
+
+
+def test_delayed_start_does_not_supersede_a_later_emergency_close(desk):
+    desk.end_day()
+    start_time, close_time = (desk.fetch_json("action time")["issue_time"] for _ in range(2))
+    desk.run_command("day start --day-number 2 --issue-time", start_time)
+    desk.run_command("day end --current --issue-time", close_time)
+    assert desk.fetch_json("day show")["phase"] == "closed"
+
+
+def test_earlier_of_two_equal_rolls_gets_wrong_market_phase(desk):
+    issue_time = desk.fetch_json("action time")["issue_time"]
+    desk.end_day()
+    desk.expect_refusal("wrong_market_phase", "day end --day-number 1 --issue-time", issue_time)
 
 
 def test_suggested_repeat_keeps_the_issue_time(cluster, desk):

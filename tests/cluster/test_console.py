@@ -1,6 +1,7 @@
 """Tests the web console in Chromium."""
 
 import re
+import time
 
 import pytest
 from selenium.webdriver.common.by import By
@@ -13,7 +14,7 @@ from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.trader import BackgroundLoad
-from support.waiting import wait_for_value, wait_until
+from support.waiting import sleep_until, wait_for_value, wait_until
 
 
 class Console:
@@ -389,6 +390,53 @@ def test_limit_that_the_network_delays_does_not_undo_a_later_one(cluster, consol
     assert desk.fetch_json("account show 3")["limits"]["max_open_orders"] == 1
 
 
+# Each script delays the reading of the action's time. The test then calls `endFault`.
+TIME_QUERY_FAULTS = {
+    "slow_link": """
+        const fetchResponse = fetch.bind(window);
+        window.fetch = async (url, options) => {
+          if (url.includes("action/time")) {
+            window.isWaiting = true;
+            await sleep(1500);
+          }
+          return fetchResponse(url, options);
+        };
+        window.endFault = () => {};""",
+    # performance.now() stands still while a computer is suspended.
+    "suspend": """
+        const fetchResponse = fetch.bind(window);
+        const readClock = performance.now.bind(performance);
+        const suspendTime = readClock();
+        performance.now = () => suspendTime;
+        window.fetch = (url, options) => {
+          window.isWaiting ||= url.includes("action/time");
+          return Promise.reject(new Error());
+        };
+        window.endFault = () => {
+          const suspendDuration = readClock() - suspendTime;
+          performance.now = () => readClock() - suspendDuration;
+          window.fetch = fetchResponse;
+        };""",
+}
+
+
+@pytest.mark.parametrize("fault", TIME_QUERY_FAULTS)
+def test_late_reading_of_the_issue_time_does_not_undo_a_later_limit(cluster, console, fault):
+    console.open_account(3)
+    console.open_dialog("#set-limits")
+    console.find_element("#confirmation [name=max_open_orders]").send_keys("9")
+    console.find_element("#confirmation [name=reason]").send_keys("test")
+    console.browser.execute_script(TIME_QUERY_FAULTS[fault] + "getElement('confirm').click();")
+    wait_until(lambda: console.browser.execute_script("return window.isWaiting"))
+    sleep_until(time.monotonic() + 0.3)  # Actions within 250 ms can apply in either order.
+    desk = RiskDesk(cluster)
+    desk.run_command("account set-limits 3 --max-open-orders 1")
+    console.browser.execute_script("endFault()")
+    wait_for_final_statuses(console)
+    assert "refused: account 3: a later action" in console.read_text("#action-result")
+    assert desk.fetch_json("account show 3")["limits"]["max_open_orders"] == 1
+
+
 def test_double_click_does_not_confirm_a_refilled_form(cluster, console):
     console.open_account(3)
     console.send_action("#withdraw", amount="2000000")
@@ -468,7 +516,7 @@ def test_forms_accept_values_as_the_page_prints_them(console):
 
 def test_focus_stays_at_the_button_that_an_action_replaces(console):
     def read_focused_text():
-        return console.browser.switch_to.active_element.text
+        return console.browser.execute_script("return document.activeElement.innerText")
 
     console.open_account(3)
     console.wait_for_text("#account-totals", "Balance")

@@ -35,12 +35,14 @@ bool ActionAttempt::resolve_issue_time() {
       issue_time_query_.emplace(cluster, read_clocks().monotonic - call_->get_age(),
                                 AdminNode::kSubmitTimeout);
     }
-    const auto time = text ? parse_issue_time(*text, cluster.get_genesis().generation)
-                           : issue_time_query_->poll_result();
+    const auto time = text ? parse_issue_time(*text) : issue_time_query_->poll_result();
     if (!time) {
       return false;
     }
     issue_time_ = *time;
+    if (issue_time_ && issue_time_->generation != cluster.get_genesis().generation) {
+      issue_time_ = IssueTime{};  // It precedes every action of this generation.
+    }
   }
   step_ = &ActionAttempt::record_attempt;
   return true;
@@ -59,7 +61,8 @@ bool ActionAttempt::record_attempt() {
   }
   if (result_) {
     key_ = make_request_key(call_->get_value<std::string>("request_id"));
-    key_.issue_time = *issue_time_;
+    key_.issue_time = issue_time_->time;
+    key_.uncertainty_ms = issue_time_->uncertainty_ms;
     if (endpoint_.is_kill_switch()) {
       key_.date = {};  // A kill is never refused as expired, so its id must never expire.
     }

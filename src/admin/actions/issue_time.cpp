@@ -1,5 +1,6 @@
 #include "admin/actions/issue_time.h"
 
+#include <regex>
 #include <thread>
 
 #include "admin/api/call.h"
@@ -15,6 +16,19 @@ constexpr Duration kRetryInterval = 20ms;
 
 }  // namespace
 
+std::optional<IssueTime> IssueTimeEstimate::add_reading(IssueTime reading, Duration round_trip,
+                                                        Duration corrected_duration) {
+  const Duration excess = round_trip - std::max(kMaxError, corrected_duration);
+  earliest_time_ = std::max(earliest_time_, reading.time - std::max(excess, Duration{}));
+  latest_time_ = std::min(latest_time_, reading.time + reading.uncertainty_ms * 1ms);
+  if (round_trip > kMaxError && ++reading_count_ < kMaxReadingCount) {
+    return std::nullopt;
+  }
+  const WallTime time = std::max(std::min(earliest_time_, latest_time_), WallTime{});
+  const Duration uncertainty = std::max(latest_time_ - time, Duration{});
+  return IssueTime{reading.generation, time, static_cast<std::uint32_t>(uncertainty / 1ms)};
+}
+
 IssueTimeQuery::IssueTimeQuery(ClusterAccess& cluster, MonotonicTime issue_instant,
                                Duration timeout)
     : cluster_{cluster},
@@ -23,16 +37,16 @@ IssueTimeQuery::IssueTimeQuery(ClusterAccess& cluster, MonotonicTime issue_insta
   send_request();
 }
 
-std::optional<ApiResult<WallTime>> IssueTimeQuery::poll_result() {
+std::optional<ApiResult<IssueTime>> IssueTimeQuery::poll_result() {
   const MonotonicTime now = read_clocks().monotonic;
   if (reply_.valid() && reply_.wait_for(0s) == std::future_status::ready) {
-    const std::optional<WallTime> time = reply_.get();
-    if (time &&
-        (now - send_time_ <= kMaxIssueTimeRoundTrip || ++reply_count_ == kMaxIssueTimeQueryCount)) {
+    if (const std::optional<WallTime> time = reply_.get()) {
       const Duration age = send_time_ - issue_instant_;
-      return *time - (age < kMinAge ? Duration{} : age);
-    }
-    if (time) {
+      const IssueTime reading{cluster_.get_genesis().generation,
+                              *time - (age < kMinAge ? Duration{} : age)};
+      if (const auto issue_time = estimate_.add_reading(reading, now - send_time_)) {
+        return *issue_time;
+      }
       deadline_ += now - send_time_;  // A slow sequencer is not an absent one.
     }
   }
@@ -50,20 +64,20 @@ void IssueTimeQuery::send_request() {
   reply_ = cluster_.request_action_time();
 }
 
-std::string format_issue_time(std::uint8_t generation, WallTime time) {
-  return fmt::format("{}-{}", generation, std::max(time, WallTime{}).time_since_epoch().count());
+std::string format_issue_time(IssueTime issue_time) {
+  return fmt::format("{}-{}-{}", issue_time.generation, issue_time.time.time_since_epoch().count(),
+                     issue_time.uncertainty_ms);
 }
 
-ApiResult<WallTime> parse_issue_time(std::string_view text, std::uint8_t generation) {
-  const std::size_t separator_index = text.find('-');
-  const auto text_generation = parse_unsigned(text.substr(0, separator_index));
-  const auto nanoseconds = parse_unsigned(text.substr(separator_index + 1));
-  if (separator_index == std::string_view::npos || !text_generation || !nanoseconds ||
-      *nanoseconds > INT64_MAX) {
+ApiResult<IssueTime> parse_issue_time(const std::string& text) {
+  static const std::regex kPattern{R"((\d{1,3})-(\d{1,19})-(\d{1,9}))"};
+  std::smatch match;
+  if (!std::regex_match(text, match, kPattern) || std::stoull(match[2]) > INT64_MAX) {
     return make_api_error(kInvalidArgument, "issue_time: \"{}\" is not a result of `action time`",
                           text);
   }
-  return *text_generation == generation ? WallTime{Duration{*nanoseconds}} : WallTime{};
+  return IssueTime{std::stoull(match[1]), WallTime{Duration{std::stoll(match[2])}},
+                   static_cast<std::uint32_t>(std::stoul(match[3]))};
 }
 
 ApiResult<Json> show_action_time(Call& call) {
@@ -71,13 +85,12 @@ ApiResult<Json> show_action_time(Call& call) {
   const Duration age = call.find_value<std::uint32_t>("age_ms").value_or(0) * 1ms;
   IssueTimeQuery query{call.get_cluster(), read_clocks().monotonic - call.get_age() - age,
                        kTimeout};
-  std::optional<ApiResult<WallTime>> time;
+  std::optional<ApiResult<IssueTime>> time;
   while (!(time = query.poll_result())) {
     std::this_thread::sleep_for(200us);
   }
   KESTREL_RETURN_IF_ERROR(*time);
-  return Json{
-      {"issue_time", format_issue_time(call.get_cluster().get_genesis().generation, **time)}};
+  return Json{{"issue_time", format_issue_time(**time)}, {"duration_ms", call.get_age() / 1ms}};
 }
 
 }  // namespace kestrel::admin

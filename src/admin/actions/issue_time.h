@@ -10,19 +10,39 @@
 
 namespace kestrel::admin {
 
-/// A reading of the action clock is late by up to its round trip, so a slower one is repeated, up
-/// to kMaxIssueTimeQueryCount in all. The console has the same values.
-inline constexpr Duration kMaxIssueTimeRoundTrip = 250ms;
-inline constexpr int kMaxIssueTimeQueryCount = 3;
+/// The value of the parameter `issue_time`. The fields are as in OrderedAdminRequest.
+struct IssueTime {
+  std::uint64_t generation = 0;
+  WallTime time;
+  std::uint32_t uncertainty_ms = 0;
+};
 
-/// Converts a past instant of this host's monotonic clock to the sequencer's action clock. The
-/// result is never earlier than that instant, so no action that had completed then supersedes it.
+/// Bounds an issue time by readings of the action clock, each of which is late by up to its round
+/// trip. IssueTime::time is at most kMaxError late, so the action undoes no later one. With its
+/// uncertainty it is never early, so no earlier one undoes it. The console has the same algorithm.
+class IssueTimeEstimate {
+ public:
+  static constexpr Duration kMaxError = 250ms;
+  static constexpr int kMaxReadingCount = 3;
+
+  /// The action's age is already subtracted from `reading`. `corrected_duration` is the part of
+  /// `round_trip` that its uncertainty covers. Returns std::nullopt if another reading is due.
+  [[nodiscard]] std::optional<IssueTime> add_reading(IssueTime reading, Duration round_trip,
+                                                     Duration corrected_duration = {});
+
+ private:
+  WallTime earliest_time_;
+  WallTime latest_time_ = WallTime::max();
+  int reading_count_ = 0;
+};
+
+/// Converts a past instant of this host's monotonic clock to the sequencer's action clock.
 class IssueTimeQuery {
  public:
   IssueTimeQuery(ClusterAccess& cluster, MonotonicTime issue_instant, Duration timeout);
 
   /// Returns std::nullopt while the sequencer's reply is outstanding.
-  [[nodiscard]] std::optional<ApiResult<WallTime>> poll_result();
+  [[nodiscard]] std::optional<ApiResult<IssueTime>> poll_result();
 
  private:
   void send_request();
@@ -31,13 +51,11 @@ class IssueTimeQuery {
   MonotonicTime issue_instant_;
   MonotonicTime deadline_;
   MonotonicTime send_time_;
-  int reply_count_ = 0;
+  IssueTimeEstimate estimate_;
   std::future<std::optional<WallTime>> reply_;
 };
 
-/// Returns the value of the parameter `issue_time`.
-[[nodiscard]] std::string format_issue_time(std::uint8_t generation, WallTime time);
-/// A time of another `generation` precedes every action of this one.
-[[nodiscard]] ApiResult<WallTime> parse_issue_time(std::string_view text, std::uint8_t generation);
+[[nodiscard]] std::string format_issue_time(IssueTime issue_time);
+[[nodiscard]] ApiResult<IssueTime> parse_issue_time(const std::string& text);
 
 }  // namespace kestrel::admin

@@ -20,6 +20,7 @@ struct RequestKey {
   std::uint32_t attempt_id = 0;           // Random and non-zero.
   CyclicHour hour{};                      // Of this attempt.
   WallTime issue_time = WallTime::max();  // See OrderedAdminRequest.
+  std::uint32_t uncertainty_ms = 0;       // Likewise.
 
   [[nodiscard]] AuditRowKey get_row_key() const { return {id, id_high, attempt_id}; }
 };

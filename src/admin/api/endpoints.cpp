@@ -157,7 +157,7 @@ std::vector<Endpoint> make_day_endpoints() {
         make_flag("current", "End whichever day is open, in an emergency")}},
       {"start",
        "Reset filled amounts and open the next day",
-       kAction,
+       kSetting,
        start_day,
        {{"day_number", std::uint32_t{}, "The day to start; required"}}},
       {"show", "Show the day number and market phase", kQuery, show_day},

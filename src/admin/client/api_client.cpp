@@ -33,6 +33,11 @@ bool is_local_refusal(const HttpResponse& response) {
                                     !Json::parse(response.body, nullptr, false).contains("code"));
 }
 
+/// The monotonic clock stands still while the host is suspended, and the wall clock can step back.
+Duration get_elapsed_time(ClockReading start, ClockReading end) {
+  return std::max(end.monotonic - start.monotonic, end.wall - start.wall);
+}
+
 Result<> add_config_defaults(ClientOptions& options) {
   const auto deployment = load_deployment(options.config_path);
   KESTREL_RETURN_IF_ERROR(deployment);
@@ -79,23 +84,30 @@ Result<HttpResponse> ApiClient::call_endpoint(const Endpoint& endpoint, const Js
 
 Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, Json& values) {
   constexpr double kMinTimeoutSeconds = 0.1;
-  const MonotonicTime issue_instant = read_clocks().monotonic;
+  const ClockReading issue_instant = read_clocks();
   ApiClient client = *this;  // All requests share the timeout.
-  MonotonicTime send_instant = issue_instant;
-  for (int query_count = 1; !values.contains("issue_time"); ++query_count) {
-    const std::string age = std::to_string((send_instant - issue_instant) / 1ms);
+  IssueTimeEstimate estimate;
+  for (ClockReading send_instant = issue_instant; !values.contains("issue_time");) {
+    const std::string age = std::to_string(get_elapsed_time(issue_instant, send_instant) / 1ms);
     auto response = client.send_request(
         {"GET", format_target("/api/v1/action/time", {{"age_ms", age}})}, Duration::max());
     if (!response || response->status != 200) {
       return response;
     }
-    const MonotonicTime now = read_clocks().monotonic;
-    if (now - std::exchange(send_instant, now) <= kMaxIssueTimeRoundTrip ||
-        query_count == kMaxIssueTimeQueryCount) {
-      values["issue_time"] = Json::parse(response->body).at("issue_time");
+    const ClockReading now = read_clocks();
+    const Json body = Json::parse(response->body);
+    const auto reading = parse_issue_time(body.at("issue_time").get<std::string>());
+    if (!reading) {
+      return make_error("{}", reading.error().message);
+    }
+    if (const auto issue_time =
+            estimate.add_reading(*reading, get_elapsed_time(std::exchange(send_instant, now), now),
+                                 body.at("duration_ms").get<std::int64_t>() * 1ms)) {
+      values["issue_time"] = format_issue_time(*issue_time);
     }
     client.options_.timeout_seconds =
-        std::max(kMinTimeoutSeconds, options_.timeout_seconds - to_seconds(now - issue_instant));
+        std::max(kMinTimeoutSeconds,
+                 options_.timeout_seconds - to_seconds(now.monotonic - issue_instant.monotonic));
   }
   return client.call_endpoint(endpoint, values);
 }

@@ -10,13 +10,13 @@ const KILL_SWITCH_HEDGE_DELAY_MS = 400;
 const MAX_OPEN_ACTION_COUNT = 2;
 const MIN_OPEN_ACTION_MS = 2500;
 
-// As in issue_time.h.
-const MAX_ISSUE_TIME_ROUND_TRIP_MS = 250;
-const MAX_ISSUE_TIME_QUERY_COUNT = 3;
+// As in IssueTimeEstimate.
+const MAX_ISSUE_TIME_ERROR_MS = 250;
+const MAX_ISSUE_TIME_READING_COUNT = 3;
 // The endpoints of EndpointKind::kSetting that the console uses.
 const SETTING_PATHS = new Set([
   "account/reinstate", "account/set-limits", "account/restrict", "account/unrestrict", "login/update",
-  "instrument/halt", "instrument/resume", "instrument/set-bands", "day/end",
+  "instrument/halt", "instrument/resume", "instrument/set-bands", "day/end", "day/start",
 ]);
 
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
@@ -128,14 +128,30 @@ async function callAction(path, body, isRetry, signal) {
     });
 }
 
-// Returns the sequencer's time of `issueInstant`, which is a result of performance.now().
+const readClocks = () => ({monotonic: performance.now(), wall: Date.now()});
+
+// The monotonic clock stands still while the computer is suspended, and the wall clock can step back.
+const getElapsedMs = (start, end) =>
+  Math.floor(Math.max(end.monotonic - start.monotonic, end.wall - start.wall));
+
+// Returns the sequencer's time of `issueInstant`, which is a result of readClocks().
 async function fetchIssueTime(issueInstant) {
-  for (let queryCount = 1; ; ++queryCount) {
-    const sendInstant = performance.now();
-    const reply = await fetchQuery("action/time", {age_ms: Math.floor(sendInstant - issueInstant)});
-    if (performance.now() - sendInstant <= MAX_ISSUE_TIME_ROUND_TRIP_MS ||
-        queryCount === MAX_ISSUE_TIME_QUERY_COUNT) {
-      return reply.issue_time;
+  const NANOSECONDS_PER_MS = 1_000_000n;
+  const findMinimum = (first, second) => first < second ? first : second;
+  const findMaximum = (first, second) => first > second ? first : second;
+  let earliestTime = 0n;
+  let latestTime = Infinity;
+  for (let readingCount = 1; ; ++readingCount) {
+    const sendInstant = readClocks();
+    const reply = await fetchQuery("action/time", {age_ms: getElapsedMs(issueInstant, sendInstant)});
+    const roundTripMs = getElapsedMs(sendInstant, readClocks());
+    const excessMs = Math.max(0, roundTripMs - Math.max(MAX_ISSUE_TIME_ERROR_MS, reply.duration_ms));
+    const [generation, reading, uncertaintyMs] = reply.issue_time.split("-").map(BigInt);
+    earliestTime = findMaximum(earliestTime, reading - BigInt(excessMs) * NANOSECONDS_PER_MS);
+    latestTime = findMinimum(latestTime, reading + uncertaintyMs * NANOSECONDS_PER_MS);
+    if (roundTripMs <= MAX_ISSUE_TIME_ERROR_MS || readingCount === MAX_ISSUE_TIME_READING_COUNT) {
+      const time = findMinimum(earliestTime, latestTime);
+      return `${generation}-${time}-${(latestTime - time) / NANOSECONDS_PER_MS}`;
     }
   }
 }
@@ -144,7 +160,7 @@ async function fetchIssueTime(issueInstant) {
 // each failure. Every attempt has the same request id, so the action applies once, and the same
 // issue time, so it undoes no later action.
 async function sendAction(path, values, signal, onRetry) {
-  const issueInstant = performance.now();
+  const issueInstant = readClocks();
   const request = {...values, request_id: generateRequestId(), operator: "console"};
   let attemptCount = 0;
   while (true) {
