@@ -47,6 +47,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 ## Storage
 
+- [The format revision of 0.4.0](format-revision.md)
 - [Appending to the journal without stalls](journal-append-path.md)
 - [A compact log, appended to a ring](log-ring.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)
@@ -87,6 +88,9 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The history checker](history-checker.md)
 - [Independent audit](audit.md)
 - [Tests and checker rules that were replaced](test-replacements.md)
+- [An independent check of the logins](login-check.md)
+- [FIX: recorded clients under faults](fix-recorded-clients.md)
+- [An independent check of the risk desk and the upgrade](desk-check.md)
 - [Fuzzing and sanitizers](fuzzing.md)
 - [Reading the code against its specifications](specification-review.md)
 - [Interoperation with independent implementations](interoperation.md)

@@ -90,6 +90,18 @@ rest is spread over the policy test and the loop.
 Giving each frequent request a constant size, instead of a lookup in the size table, removed 6 instructions there and added as many
 in the loop, so it was dropped. Not tried: keeping the letters packed in the engine's `Order`, which needs a second version of that section.
 
+Instruction counts missed a cost in latency. `bench --profile pinned --rate 3000000 --duration 10` on rings, five alternating runs
+on an idle 32-core machine, with all changes through f677a83; no run had a violation or a refusal:
+
+| µs | 0.3.1 | f677a83 |
+|---|---|---|
+| Accept p50 | 4.15, 3.8, 3.5, 4.0, 3.6 | 4.5, 4.15, 4.45, 4.05, 3.95 |
+| Accept p99 | 38, 29, 26, 29, 27 | 45, 54, 52, 44, 50 |
+| Round trip p99 | 211, 158, 163, 147, 158 | 195, 184, 230, 202, 227 |
+
+The cause is not known: the new logins, this revision and the split of `Account` are all in that build. A bisection on a shared
+machine, whose p99 was above 100 µs for every commit, resolved nothing.
+
 ## Rolling upgrades
 
 These are not built, but the formats allow them. A checkpoint's bytes depend only on the log, a section can be written in an older

@@ -50,6 +50,9 @@ Profile `small` on 4 CPUs of a host with a load average of 45 to 80, so single r
 | `login-storm`, 10,000 accounts, 20,000 orders/s; recovery, ms | 160, 201, 160, 187 | 146, 229, 201, 178 |
 | `login-storm`, 40,000 accounts, 50,000 orders/s; ten runs, sorted | 749, 780, 876, 913, 961, 1,096, 1,112, 1,181, 1,431, **19,701** | 748, 820, 859, 872, 907, 929, 1,063, **2,807**, **4,380**, **35,435** |
 
+On an idle 32-core machine, `login-storm` in `pinned` at 3M orders/s recovered in 1,037, 354, 483, 1,007 and 220 ms with 0.3.1, and in
+621, 267, 522, 488 and 240 ms with f677a83, alternately, without a violation or a refusal.
+
 Login Accepted now waits for a commit, but an account is ready no later. No run with 10,000 accounts had a violation or a refusal.
 
 The long runs are failover storms: clients leave a starved gateway after 300 ms of silence, and their logins starve the other. The

@@ -5,8 +5,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [action-across-generations](action-across-generations.md): an action that waits through a new generation undoes a later one
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
+- [fix-gateway-clock](fix-gateway-clock.md): a gateway's clock can let an earlier day's FIX resend enter
+- [fix-gateway-host-name](fix-gateway-host-name.md): the FIX adapter never finds a gateway whose address has changed
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
@@ -171,9 +174,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
 - [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
 - [fix-connection-limit-message](fix-connection-limit-message.md): the FIX adapter blamed RLIMIT_NOFILE for its own limit of connections
+- [fix-delayed-resend](fix-delayed-resend.md): a FIX resend that was delayed for longer than a close entered the next day
 - [fix-logon-after-close](fix-logon-after-close.md): a FIX Logon directly after a close was refused
+- [fix-mass-event](fix-mass-event.md): an event for many FIX sessions stopped all output for seconds
 - [fix-next-expected-number](fix-next-expected-number.md): the FIX adapter accepted NextExpectedMsgSeqNum and ignored it
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
+- [fix-rejected-answer](fix-rejected-answer.md): one invalid Heartbeat ended a FIX connection's TestRequests
 - [fix-reports-after-logout](fix-reports-after-logout.md): the FIX adapter entered orders after its own Logout, and a reset lost their Trades
 - [fix-sighup](fix-sighup.md): SIGHUP ended the FIX adapter while cancels were pending
 - [fix-slow-reader-reduction](fix-slow-reader-reduction.md): a slow FIX reader's size reduction left too much open
@@ -232,6 +238,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K31](K31.md): fault tests had been changed since 0.1.0, and their earlier conditions were no longer run
 - [K32](K32.md): the sanitizers, the fuzzer and a long sweep had not run on this code
 - [K37](K37.md): a plain client got no reject while an engine was down
+- [late-issue-time](late-issue-time.md): a reinstatement that read the clock late undid a later kill
 - [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
 - [leader-link-1](leader-link-1.md): An engine leader that received nothing cost 1.6 s of expired orders
 - [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
@@ -335,6 +342,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refilled the rate limit's bucket
 - [rate-after-reduction](rate-after-reduction.md): reducing and restoring a rate limit refilled its bucket
 - [rate-after-slow-grant](rate-after-slow-grant.md): a slow login refilled the rate limit's bucket twice
+- [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
 - [records-1](records-1.md): an old session took a newly bound account back from a later login
 - [records-2](records-2.md): orders that were unread at a paused gateway went live on the next day
 - [records-3](records-3.md): a request with an unknown UserRefIdx ended another login's session
@@ -451,6 +459,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stream-11](stream-11.md): reading the newest trades reported corruption on healthy disks
 - [stream-starvation](stream-starvation.md): at peak load on rings, a gateway that paused for 120 ms could refuse orders for as long as the load lasted
 - [superseded-actions](superseded-actions.md): an older action undid a newer one
+- [superseded-close](superseded-close.md): an earlier `day start` refused an emergency close
 - [tests-under-stalls](tests-under-stalls.md): tests failed if a process stalled
 - [tokens-1](tokens-1.md): one FIX login's fill was also a Trade of another login's lost order
 - [tokens-2](tokens-2.md): an order sent to a paused FIX adapter before a day roll executed on the next day
