@@ -37,9 +37,6 @@ replays a log, and no part of a bad command applies. The leader's receiver alrea
 Unknown *values* get a refusal and not a stop. That is deterministic, because a later release may give a value a meaning only under a
 later rule version, at which the older replica has already stopped. A stop would have let one gateway's bad byte end a group.
 
-Not covered: a `Trade` for an account that the sequencer lacks still fails an assertion. It needs a gateway that fences an account
-without a grant, and no test of one message can see it.
-
 ## Requests and responses
 
 | Option for the Enter | Verdict |
@@ -104,6 +101,4 @@ machine, whose p99 was above 100 µs for every commit, resolved nothing.
 
 ## Rolling upgrades
 
-These are not built, but the formats allow them. A checkpoint's bytes depend only on the log, a section can be written in an older
-version, and the rule version reaches each service. Still missing: a leader logs its newest rule version at once, packets need an
-equal protocol version, and a route's list does not yet say from which rule version a message may be sent.
+They have [their own entry](rolling-upgrades.md).

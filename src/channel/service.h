@@ -20,6 +20,8 @@ class Service : public Application {
     return get_input_sizes(sender, receiver);
   }
 
+  /// Precedes on_messages for an engine's messages. Fails if they name state that this group lacks.
+  [[nodiscard]] virtual Result<> check_engine_messages(Bytes /*messages*/) const { return {}; }
   /// `messages` holds whole messages of get_accepted_sizes; read them with consume_message.
   virtual void on_messages(NodeId peer, Bytes messages, EntryTime time) = 0;
 

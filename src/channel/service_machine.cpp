@@ -122,6 +122,9 @@ inline Result<> ServiceMachine::apply_messages(Channel& channel, Bytes messages,
       return refuse_messages(channel.peer, remainder);
     }
   }
+  if (channel.peer.role == Role::kEngine) {
+    KESTREL_RETURN_IF_ERROR(service_.check_engine_messages(messages));
+  }
   channel.state.received_count += count;
   service_.on_messages(channel.peer, messages, time);
   return {};

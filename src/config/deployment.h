@@ -66,6 +66,8 @@ struct Deployment {
   bool fault_injection = false;
   /// The accounts of the genesis are test data, so `kestrel bench` may trade on them.
   bool has_test_accounts = false;
+  /// No later RuleVersion is activated, so an upgraded cluster can still return to its old release.
+  std::uint8_t max_rule_version = UINT8_MAX;
   SecretKey cluster_key{};  // Authenticates datagrams.
   std::string admin_token;
   std::filesystem::path config_path;

@@ -1,5 +1,7 @@
 #include "config/settings.h"
 
+#include "core/rule_version.h"
+
 #include <cstdio>
 
 #include "config/toml_settings.h"
@@ -73,6 +75,8 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_cpus("load_generator_cpus", deployment.load_generator_cpus),
       bind_setting("fault_injection", deployment.fault_injection),
       bind_setting("test_accounts", deployment.has_test_accounts),
+      bind_setting("max_rule_version", deployment.max_rule_version,
+                   to_underlying(kOldestRuleVersion), UINT8_MAX),
 
       bind_enum("replication.durability", replication.durability, {"replicated", "fsync"}),
       bind_setting("replication.heartbeat_interval", replication.heartbeat_interval),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "core/cluster_config.h"
 #include "core/metrics.h"
@@ -8,6 +9,11 @@
 #include "core/reference_data.h"
 
 namespace kestrel {
+
+class VersionState;
+
+/// Returns the state of a process that has received no datagram.
+[[nodiscard]] std::shared_ptr<VersionState> make_version_state();
 
 /// What the runtime gives each node. The referenced objects outlive the node.
 struct NodeContext {
@@ -17,6 +23,7 @@ struct NodeContext {
   const Genesis& genesis;
   Transport& transport;
   Metrics& metrics;
+  std::shared_ptr<VersionState> versions = make_version_state();  // Shared with `transport`.
 };
 
 }  // namespace kestrel

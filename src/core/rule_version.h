@@ -4,16 +4,22 @@
 
 namespace kestrel {
 
-/// The rules by which committed input is applied. A leader logs its version, so that a stored log
-/// keeps its results. Each version includes the earlier ones. This is the only switch for a changed
-/// rule: a release adds at most one version, and no message gets a flag for that purpose.
+/// The rules by which committed input is applied, and the formats of messages and files. A leader
+/// logs the active version, so that a stored log keeps its results. Each version includes the
+/// earlier ones. This is the only switch for a changed rule or format: a release adds at most one
+/// version, and no message gets a flag for that purpose. See docs/formats.md.
 enum class RuleVersion : std::uint8_t {
   kInitial,
   kEntryStamps,  // An engine's output for a gateway starts with an EntryStamp.
   kViewGaps,     // A view's first entry calls Application::on_view_started.
-  kRelease040,   // See docs/storage.md.
+  kRelease040,   // See docs/formats.md.
 };
 
 inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kRelease040;
+/// Every release with this kProtocolVersion can run under it. Earlier rules only replay.
+inline constexpr RuleVersion kOldestRuleVersion = RuleVersion::kRelease040;
+
+/// Returns kCurrentRuleVersion. It has its own object file, which the upgrade tests replace.
+[[nodiscard]] RuleVersion get_newest_rule_version();
 
 }  // namespace kestrel

@@ -13,7 +13,7 @@ namespace kestrel {
 /// One engine's replicated logic: it admits requests by epoch and stamp, passes them to the
 /// Matcher, and applies the sequencer's commands. Work that grows with the state runs in a
 /// StepQueue.
-class Engine final : public Service {
+class Engine : public Service {
  public:
   struct AccountTotals {
     MoneyCounter net_reserved;

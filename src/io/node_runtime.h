@@ -42,8 +42,8 @@ class NodeRuntime {
   /// Calls `function` and waits for it. Threads that it starts inherit the background CPUs.
   [[nodiscard]] Result<> call_on_background_cpus(const std::function<Result<>()>& function) const;
 
-  /// Drives `node` until SIGTERM or SIGINT. SIGHUP or POST /reload reloads the other nodes'
-  /// addresses.
+  /// Drives `node` until SIGTERM or SIGINT, or until the release proves too old for the cluster.
+  /// SIGHUP or POST /reload reloads the other nodes' addresses and `max_rule_version`.
   [[nodiscard]] Result<> run(Node& node);
 
  private:

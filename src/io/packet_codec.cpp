@@ -83,11 +83,14 @@ PacketEncoder::PacketEncoder(const PacketIdentity& identity, std::uint32_t max_p
 void PacketEncoder::encode(const OutboundDatagram& datagram, MutableBytes packet) {
   const std::size_t padding_size = packet.size() - datagram.get_packet_size();
   KESTREL_ASSERT(padding_size <= UINT8_MAX, "padding_size is {}", padding_size);
+  const unsigned version =
+      encode_rule_version(identity_.versions->get_active_version()) << 8 | kProtocolVersion;
   const PacketTrailer trailer{.settings = identity_.settings,
                               .source = identity_.node_id,
                               .destination = datagram.destination,
                               .kind = datagram.kind,
-                              .padding_size = static_cast<std::uint8_t>(padding_size)};
+                              .padding_size = static_cast<std::uint8_t>(padding_size),
+                              .version = static_cast<std::uint16_t>(version)};
   std::byte* position = copy_bytes(datagram.header, packet.data());
   position = copy_bytes(datagram.body, position);
   position = std::fill_n(position, padding_size, std::byte{});
@@ -171,7 +174,7 @@ bool PacketDecoder::verify_tag(Bytes packet, const PacketTrailer& trailer,
 }
 
 bool PacketDecoder::check_compatibility(const PacketTrailer& trailer) {
-  if (trailer.version != kProtocolVersion) {
+  if ((trailer.version & UINT8_MAX) != kProtocolVersion) {
     incompatible_count_.report("refused {}: its protocol version is {}, this node's is {}",
                                format_node_name(trailer.source), trailer.version, kProtocolVersion);
     return false;
@@ -189,7 +192,7 @@ bool PacketDecoder::check_compatibility(const PacketTrailer& trailer) {
                                format_node_name(trailer.destination));
     return false;
   }
-  return true;
+  return identity_.versions->observe_version(decode_rule_version(trailer.version >> 8));
 }
 
 }  // namespace kestrel

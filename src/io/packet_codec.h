@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "config/deployment.h"
-#include "core/node.h"
+#include "core/version_state.h"
 #include "io/gmac.h"
 #include "io/node_map.h"
 #include "io/socket.h"
@@ -39,6 +39,7 @@ struct PacketTrailer {
   NodeId destination;
   MessageKind kind{};
   std::uint8_t padding_size = 0;
+  /// The high byte is the sender's active RuleVersion minus kOldestRuleVersion.
   std::uint16_t version = kProtocolVersion;
   std::array<std::uint8_t, 8> salt{};  // Selects the sender's key.
   std::uint32_t packet_number = 0;     // Under that key: the GMAC nonce.
@@ -47,6 +48,14 @@ struct PacketTrailer {
 static_assert(WireValue<PacketTrailer> && sizeof(PacketTrailer) == kPacketTrailerSize);
 
 inline constexpr std::size_t kMaxPacketSize = 65'507;  // The UDP limit over IPv4.
+
+/// How packets and ring records carry a version that can be active.
+[[nodiscard]] constexpr unsigned encode_rule_version(RuleVersion version) {
+  return to_underlying(version) - to_underlying(kOldestRuleVersion);
+}
+[[nodiscard]] constexpr RuleVersion decode_rule_version(unsigned code) {
+  return static_cast<RuleVersion>(std::min(code + to_underlying(kOldestRuleVersion), 255U));
+}
 
 /// Packets that the transport consumes itself.
 inline constexpr MessageKind kWakeupKind{254};  // Its only effect is to end a sleep.
@@ -77,6 +86,7 @@ struct PacketIdentity {
   NodeId node_id;
   SocketAddress address;  // At which the node receives.
   SharedSettings settings;
+  std::shared_ptr<VersionState> versions = std::make_shared<VersionState>();
 };
 
 class PacketEncoder {

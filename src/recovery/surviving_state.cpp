@@ -26,6 +26,9 @@ class ReplayedSequencer final : public Service {
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override {
     sequencer_.on_messages(peer, messages, time);
   }
+  Result<> check_engine_messages(Bytes messages) const override {
+    return sequencer_.check_engine_messages(messages);
+  }
   void set_rule_version(RuleVersion version) override { sequencer_.set_rule_version(version); }
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
   void resume_command() override { sequencer_.resume_command(); }

@@ -46,6 +46,7 @@ Result<> Applier::read_storage() {
   if (*checkpoint) {
     image_ = std::make_shared<CheckpointImage>(CheckpointImage::from_file(std::move(**checkpoint)));
     KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(image_->get_cursor()));
+    KESTREL_RETURN_IF_ERROR(group_.observe_rule_version(image_->get_cursor()));
     KESTREL_RETURN_IF_ERROR(image_->check_support(state_machine_));
     stored_indexes_.push_back(image_->get_position().index);
   }
@@ -130,6 +131,9 @@ void Applier::apply_entry(const StoredEntry& entry) {
 void Applier::apply_control(const StoredEntry& entry) {
   const LogCursor previous = get_cursor();
   iterator_.advance(entry);
+  if (!group_.check_result(group_.observe_rule_version(get_cursor()))) {
+    return;
+  }
   if (const Result<> result = apply_control_entry(state_machine_, previous, get_cursor(), entry);
       !result) {
     group_.failure = describe_unapplied_entry(get_cursor().index, result.error());
@@ -220,7 +224,8 @@ bool Applier::can_install_checkpoint(const CheckpointImage& image) {
 }
 
 void Applier::install_checkpoint(CheckpointImage image) {
-  if (!group_.check_result(image.check_support(state_machine_))) {
+  if (!group_.check_result(group_.observe_rule_version(image.get_cursor())) ||
+      !group_.check_result(image.check_support(state_machine_))) {
     return;
   }
   received_image_ = std::make_shared<CheckpointImage>(std::move(image));

@@ -10,11 +10,9 @@ namespace kestrel::replication {
 namespace {
 
 constexpr const char* kFileName = "replica.state";
-/// Also covers the rules by which the directory's log replays. A replica stores it before it
-/// appends an entry, so a build that lacks those rules refuses the directory.
+/// Releases without RuleVersion::kRelease040 refuse this version, which a replica stores before it
+/// appends an entry. Later releases keep it, because the log itself names their rules.
 constexpr std::uint32_t kFileVersion = 5;
-static_assert(kCurrentRuleVersion == RuleVersion::kRelease040,
-              "a new RuleVersion needs a new kFileVersion");
 constexpr VersionRange kVersions{1, kFileVersion};
 constexpr Duration kRetryInterval = 100ms;
 constexpr std::uint64_t kDirectoryIdMask = 0xFFFF'FFFF'0000'0000;

@@ -50,6 +50,7 @@ bool EntryWriter::append_command(CommandTag tag, Bytes header, Bytes body) {
   }
   const LogContext& context = log_.get_tail().context;
   if (group_.get_log_time() - context.base_time.log > max_time_offset_ ||
+      group_.node.versions->get_active_version() > context.rule_version ||
       abs(get_clock_difference() - clock_difference_) > kClockJitter) [[unlikely]] {
     has_commands_ = true;
     if (!append_context(context.responder_index)) {
@@ -70,7 +71,7 @@ void EntryWriter::poll(std::uint8_t responder_index) {
       context.commit_index < std::min(last_command_index_, log_.get_commit_index());
   if (context.view != view_start_.view || context.responder_index != responder_index ||
       (is_commit_unrecorded && age >= group_.config.heartbeat_interval) ||
-      age >= GroupClock::kMaxUnloggedTime ||
+      age >= GroupClock::kMaxUnloggedTime || select_rule_version() > context.rule_version ||
       get_interval_bytes() >= applier_.get_checkpoint_interval()) {
     append_context(responder_index);
   } else if (stall_start_time_ && !log_.get_store().reserve_entry(kMaxEntrySize).empty()) {
@@ -81,6 +82,12 @@ void EntryWriter::poll(std::uint8_t responder_index) {
 std::uint64_t EntryWriter::get_interval_bytes() const {
   const LogCursor& tail = log_.get_tail();
   return tail.context.interval_bytes + tail.offset - context_offset_;
+}
+
+/// An earlier leader's activation stays even if it is not committed, because this view commits it.
+RuleVersion EntryWriter::select_rule_version() const {
+  return std::max({log_.get_tail().context.rule_version, group_.node.versions->get_active_version(),
+                   proposed_version_});
 }
 
 bool EntryWriter::append_context(std::uint8_t responder_index) {
@@ -96,7 +103,7 @@ bool EntryWriter::append_context(std::uint8_t responder_index) {
                      .responder_index = responder_index,
                      .is_checkpoint = is_checkpoint,
                      .is_wall_frozen = true,
-                     .rule_version = kCurrentRuleVersion};
+                     .rule_version = select_rule_version()};
   if (log_.get_last_index() < view_start_.index) {
     context.skipped_milliseconds = compute_skipped_milliseconds(
         log_.get_tail().get_time(), {group_.now.wall, context.base_time.log});

@@ -20,6 +20,9 @@ class EntryWriter {
   /// `ack` from backup `backup_number` answers a heartbeat.
   void add_clock_sample(std::size_t backup_number, const Ack& ack);
 
+  /// The next context entry activates `version`, which every node supports.
+  void propose_rule_version(RuleVersion version) { proposed_version_ = version; }
+
   [[nodiscard]] const LogPosition& get_view_start() const { return view_start_; }
   /// Returns for how long the log has refused appends.
   [[nodiscard]] Duration get_stall_time() const {
@@ -31,6 +34,7 @@ class EntryWriter {
     return group_.now.wall.time_since_epoch() - group_.now.monotonic.time_since_epoch();
   }
   [[nodiscard]] std::uint64_t get_interval_bytes() const;
+  [[nodiscard]] RuleVersion select_rule_version() const;
   bool append_context(std::uint8_t responder_index);
   void set_wall_time(LogContext& context);
   void follow_clock_step();
@@ -43,6 +47,7 @@ class EntryWriter {
   WallClockVote vote_;
   Duration clock_difference_;  // When the last context was appended or a step was noticed.
   Duration max_time_offset_ = -1ns;
+  RuleVersion proposed_version_{};
   bool has_commands_ = false;
   bool has_reported_skew_ = false;
   std::uint64_t context_offset_;  // The end of the last context entry.

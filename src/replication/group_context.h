@@ -8,6 +8,7 @@
 
 #include "core/node_context.h"
 #include "core/result.h"
+#include "core/version_state.h"
 #include "replication/group_clock.h"
 #include "replication/log_entry.h"
 #include "replication/replica_metrics.h"
@@ -60,6 +61,13 @@ struct GroupContext {
           stored_id, genesis_id);
     }
     return {};
+  }
+
+  /// `cursor` is committed. Fails if this release is too old for its rules.
+  [[nodiscard]] Result<> observe_rule_version(const LogCursor& cursor) const {
+    return node.versions->observe_version(cursor.context.rule_version)
+               ? Result<>{}
+               : node.versions->check_release();
   }
 
   [[nodiscard]] Result<> check_genesis_id(const LogCursor& cursor) const {

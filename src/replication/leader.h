@@ -26,6 +26,7 @@ class Leader {
   /// Returns false if the unapplied log is at its limit, the disk is behind or a handover is in
   /// progress.
   [[nodiscard]] bool propose(CommandTag tag, Bytes header, Bytes body);
+  void propose_rule_version(RuleVersion version) { writer_.propose_rule_version(version); }
   void on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps);
   void on_peer_stopped(std::uint8_t peer_index) {
     senders_[get_backup_number(peer_index)].on_peer_stopped();

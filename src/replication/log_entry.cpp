@@ -99,9 +99,9 @@ LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry) {
 }
 
 Result<> check_rule_version(const LogCursor& cursor) {
-  if (cursor.context.rule_version > kCurrentRuleVersion) {
+  if (cursor.context.rule_version > get_newest_rule_version()) {
     return make_error("its rule version is {}, but this release knows only up to {}",
-                      cursor.context.rule_version, kCurrentRuleVersion);
+                      cursor.context.rule_version, get_newest_rule_version());
   }
   return {};
 }

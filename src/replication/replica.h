@@ -65,6 +65,8 @@ class Replica {
   [[nodiscard]] bool propose(CommandTag tag, Bytes body, ClockReading now) {
     return propose(tag, {}, body, now);
   }
+  /// Requires is_leader(). Logs the activation of `version`, unless the view ends first.
+  void propose_rule_version(RuleVersion version) { leader_->propose_rule_version(version); }
   [[nodiscard]] static std::size_t get_max_command_size(const ClusterConfig& config);
 
   /// True once this replica leads the view and has applied every command of earlier views.

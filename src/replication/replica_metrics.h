@@ -19,6 +19,8 @@ struct ReplicaMetrics {
   Metric& view = registry.add_gauge("replication_view", "Current view");
   Metric& commit_index =
       registry.add_gauge("replication_commit_index", "Highest log index known to be committed");
+  Metric& rule_version =
+      registry.add_gauge("replication_rule_version", "Rule version of the last applied entry");
   Metric& unsynced_bytes = registry.add_gauge("replication_unsynced_bytes",
                                               "Log bytes appended since the last completed sync");
   Metric& unapplied_entries =

@@ -12,6 +12,24 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
       report_count_{context.metrics.add_counter("sequencer_trade_reports_total",
                                                 "Trade reports sequenced")} {}
 
+Result<> Sequencer::check_engine_messages(Bytes messages) const {
+  while (!messages.empty()) {
+    if (get_message_type(messages) != MessageType::kTrade) [[unlikely]] {
+      std::ignore = consume_message(messages);
+      continue;
+    }
+    const auto trade = load_value<Trade>(messages);
+    messages = messages.subspan(sizeof(Trade));
+    for (const AccountId account_id : {trade.maker.account_id, trade.taker.account_id}) {
+      if (state_.get_ledgers().find_index(account_id) == kNoAccountIndex) [[unlikely]] {
+        return make_error("its trade with match number {} names the unknown account {}",
+                          trade.match_number, account_id);
+      }
+    }
+  }
+  return {};
+}
+
 void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   command_peer_ = peer;
   command_time_ = time;

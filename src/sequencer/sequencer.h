@@ -16,6 +16,7 @@ class Sequencer final : public Service {
  public:
   Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
 
+  Result<> check_engine_messages(Bytes messages) const override;
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void set_rule_version(RuleVersion version) override;
   [[nodiscard]] bool has_unfinished_command() const override {

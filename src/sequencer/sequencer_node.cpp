@@ -14,7 +14,8 @@ SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
                    stream_server_->append_events(events);
                    report_errors();
                  }},
-      host_{context, disk, channels_, *this} {
+      host_{context, disk, channels_, *this},
+      upgrade_poll_{context} {
   if (get_replica().check_directory()) {
     stream_server_.emplace(context, disk);
   }
@@ -26,6 +27,11 @@ void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
     host_.on_datagram(datagram, now);
   } else if (datagram.kind == MessageKind::kOutcomeRequest && get_replica().is_serving()) {
     sequencer_.answer_outcome_request(datagram, transport_);
+  } else if (datagram.kind == kVersionReplyKind) {
+    const auto version = upgrade_poll_.on_reply(datagram, now.monotonic);
+    if (version && get_replica().is_leader()) {
+      host_.get_replica().propose_rule_version(*version);
+    }
   } else if (!has_failed()) {
     stream_server_->on_datagram(datagram, now.monotonic);
   }
@@ -37,6 +43,9 @@ void SequencerNode::on_flush(ClockReading now) {
     return;
   }
   Replica& replica = host_.get_replica();
+  if (replica.is_leader()) {
+    upgrade_poll_.poll(now.monotonic);
+  }
   if (stream_server_->has_new_barrier_requests()) [[unlikely]] {
     replica.request_heartbeat(now);
   }

@@ -41,7 +41,9 @@ void Host::start_with_genesis(const Genesis& genesis) {
                                .config = config_,
                                .genesis = genesis,
                                .transport = *this,
-                               .metrics = *metrics_});
+                               .metrics = *metrics_,
+                               .versions = std::make_shared<VersionState>(release_)});
+  context_->versions->set_config(network_.list_node_ids(), release_);
   node_ = factory_(*this, *context_);
 }
 
@@ -61,13 +63,23 @@ void Host::stop_process() {
   kill_process();
 }
 
+void Host::change_release(RuleVersion version) {
+  spdlog::debug("{}: installing the release with rule version {}", get_name(), version);
+  release_ = version;
+  if (node_) {
+    const Genesis& genesis = context_->genesis;
+    is_healthy() && environment_.random.draw_chance(0.7) ? stop_process() : kill_process();
+    start_with_genesis(genesis);
+  }
+}
+
 void Host::step_clocks(Duration monotonic_step, Duration wall_step) {
   clock_origin_.monotonic += monotonic_step;
   clock_origin_.wall += wall_step;
 }
 
 void Host::send(NodeId destination, MessageKind kind, Bytes header, Bytes body) {
-  Packet packet{node_id_, kind};
+  Packet packet{node_id_, kind, {}, get_versions().get_active_version()};
   packet.payload.reserve(header.size() + body.size());
   append_bytes(packet.payload, header);
   append_bytes(packet.payload, body);
@@ -89,6 +101,18 @@ void Host::on_packet(PacketPointer packet) {
   }
 }
 
+void Host::deliver_packet(const Packet& packet, ClockReading now) {
+  if (!context_->versions->observe_version(packet.rule_version)) {
+    return;
+  }
+  const Datagram datagram{packet.source, packet.kind, packet.payload};
+  if (packet.kind == kVersionRequestKind) {
+    answer_version_request(datagram, get_versions(), *this);
+  } else {
+    node_->on_datagram(datagram, now);
+  }
+}
+
 void Host::run_step() {
   if (!node_) {
     return;
@@ -99,8 +123,7 @@ void Host::run_step() {
   std::size_t batch_size =
       socket_buffer_.empty() ? 0 : environment_.random.draw_value({0, 1, 4, 64, 64, 64});
   for (; batch_size > 0 && !socket_buffer_.empty(); --batch_size) {
-    const Packet& packet = *socket_buffer_.front();
-    node_->on_datagram({packet.source, packet.kind, packet.payload}, now);
+    deliver_packet(*socket_buffer_.front(), now);
     socket_buffer_.pop_front();
   }
   node_->on_poll(now);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/node_context.h"
+#include "core/version_state.h"
 #include "simulation/network.h"
 #include "simulation/poller.h"
 #include "support/memory_disk.h"
@@ -25,6 +26,12 @@ class Host final : private Transport {
   void kill_process();
   /// As SIGTERM.
   void stop_process();
+
+  /// Installs the release whose newest rules are `version`, and restarts a running process.
+  void change_release(RuleVersion version);
+  [[nodiscard]] RuleVersion get_release() const { return release_; }
+  /// Of the running process, or else the last one.
+  [[nodiscard]] const VersionState& get_versions() const { return *context_->versions; }
 
   void set_disk_stalled(bool is_stalled) { is_disk_stalled_ = is_stalled; }
   /// `monotonic_step` is not negative.
@@ -49,6 +56,7 @@ class Host final : private Transport {
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
   bool is_link_ready(NodeId destination, Urgency urgency) override;
   void on_packet(PacketPointer packet);
+  void deliver_packet(const Packet& packet, ClockReading now);
   void run_step();
   void schedule_disk_completion();
   void collect_counters();
@@ -59,6 +67,7 @@ class Host final : private Transport {
   NodeFactory factory_;
   ClusterConfig next_config_ = environment_.scenario.config;
   ClusterConfig config_;
+  RuleVersion release_ = kCurrentRuleVersion;
   MemoryDisk disk_;
   Poller poller_;
   ClockReading clock_origin_;

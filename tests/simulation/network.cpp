@@ -19,6 +19,15 @@ bool matches_rule(const NetworkRule& rule, NodeId destination, const Packet& pac
 
 }  // namespace
 
+std::vector<NodeId> Network::list_node_ids() const {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(receivers_.size());
+  for (const auto& [node_id, receiver] : receivers_) {
+    node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
 void Network::send_packet(NodeId destination, const PacketPointer& packet) {
   const std::size_t max_size = environment_.scenario.config.get_max_payload_size();
   environment_.checks.require(packet->payload.size() <= max_size, Check::kProtocol,

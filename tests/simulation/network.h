@@ -7,6 +7,7 @@
 #include <set>
 
 #include "core/node.h"
+#include "core/rule_version.h"
 #include "simulation/environment.h"
 
 namespace kestrel::simulation {
@@ -15,6 +16,7 @@ struct Packet {
   NodeId source;
   MessageKind kind{};
   ByteBuffer payload;
+  RuleVersion rule_version = kOldestRuleVersion;  // Active at the sender.
 };
 
 using PacketPointer = std::shared_ptr<const Packet>;
@@ -42,6 +44,7 @@ class Network {
   void add_receiver(NodeId node_id, Receiver receiver) {
     receivers_[node_id] = std::move(receiver);
   }
+  [[nodiscard]] std::vector<NodeId> list_node_ids() const;
   void send_packet(NodeId destination, const PacketPointer& packet);
 
   RuleHandle add_rule(NetworkRule rule) { return rules_.insert(rules_.end(), std::move(rule)); }

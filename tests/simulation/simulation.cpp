@@ -7,6 +7,7 @@
 #include "simulation/fault.h"
 #include "simulation/fix_simulation.h"
 #include "simulation/liveness.h"
+#include "simulation/rolling_upgrade.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -72,7 +73,14 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
                               [&](const Login& login) { cluster.add_primary_client(login); }};
   administrator.schedule_actions(environment.scenario.fault_phase_duration);
   schedule_history_poll(cluster, environment.random.draw_value({1ms, 30ms, 1000ms}));
+  std::optional<RollingUpgrade> upgrade;
+  if (RollingUpgrade::is_available()) {
+    upgrade.emplace(cluster);
+  }
   environment.scheduler.run_for(schedule_faults(cluster));
+  if (upgrade) {
+    upgrade->check_completion();
+  }
 
   const bool has_permanent_fault = environment.random.draw_chance(0.3);
   const bool is_complete = check_liveness(cluster, administrator, has_permanent_fault);

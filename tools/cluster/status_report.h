@@ -7,7 +7,8 @@
 
 namespace kestrel {
 
-/// Returns a table with one line for each node, and then one for each network fault.
+/// Returns a table with one line for each node, and then one for each network fault or
+/// pending upgrade.
 [[nodiscard]] std::string format_status_table(const Deployment& deployment,
                                               std::span<const NodeStatus> statuses);
 

@@ -27,6 +27,7 @@ class Trader:
         self.unanswered_ids = set()
         self.accepted_ids = set()
         self.executions = {}  # By match number.
+        self.rejects = []
         self._orders = {}  # (quantity, price) by order id.
         self._cluster = cluster
         self._account_id = account_id
@@ -54,6 +55,7 @@ class Trader:
                     self.accepted_ids.add(event.order_id)
                 case Rejected():
                     assert event.reason in TEMPORARY_REASONS
+                    self.rejects.append(event)
                     self.unanswered_ids.remove(event.order_id)
                 case Executed():
                     assert event.match_number not in self.executions, "an execution was doubled"
@@ -122,6 +124,9 @@ class BackgroundLoad:
 
         expected_counts = count_trades() + collections.Counter({0: trade_count, 1: trade_count})
         wait_until(lambda: count_trades() >= expected_counts, f"{trade_count} trades an engine")
+
+    def list_rejects(self):
+        return self._buyer.rejects + self._seller.rejects
 
     def _trade_until_stopped(self):
         while not self._stop_event.wait(0.01):

@@ -41,6 +41,33 @@ TEST_P(NetworkTransportTest, DeliversFirstDatagramAfterReceiverRestarts) {
   EXPECT_THAT(receive_texts(*engine_, 1), ElementsAre("delivered"));
 }
 
+TEST(RuleVersionTest, PacketCarriesTheActivationAndAnOlderReleaseRefusesIt) {
+  constexpr RuleVersion kNextVersion{to_underlying(kCurrentRuleVersion) + 1};
+  const auto make_identity = [](RuleVersion newest) {
+    return PacketIdentity{.node_id = {Role::kTool},
+                          .versions = std::make_shared<VersionState>(newest)};
+  };
+  const PacketIdentity sender = make_identity(kNextVersion);
+  const PacketIdentity new_receiver = make_identity(kNextVersion);
+  const PacketIdentity old_receiver = make_identity(kCurrentRuleVersion);
+  const auto is_delivered_to = [&](const PacketIdentity& receiver) {
+    const OutboundDatagram datagram{receiver.node_id};
+    ByteBuffer packet(datagram.get_packet_size());
+    PacketEncoder{sender}.encode(datagram, packet);
+    Metrics metrics;
+    return PacketDecoder{receiver, metrics}.decode(packet, sender.address).has_value();
+  };
+  EXPECT_TRUE(is_delivered_to(old_receiver));
+  EXPECT_TRUE(is_delivered_to(new_receiver));
+  EXPECT_EQ(new_receiver.versions->get_active_version(), kOldestRuleVersion);
+
+  ASSERT_TRUE(sender.versions->observe_version(kNextVersion));
+  EXPECT_TRUE(is_delivered_to(new_receiver));
+  EXPECT_EQ(new_receiver.versions->get_active_version(), kNextVersion);
+  EXPECT_FALSE(is_delivered_to(old_receiver));
+  EXPECT_FALSE(old_receiver.versions->check_release());
+}
+
 TEST_P(NetworkTransportTest, RefusesSecondInstanceWithoutDisturbingFirst) {
   send_text(*gateway_, kEngine, "queued");
   EXPECT_THAT(network_.try_open_node(kEngine).error().message, HasSubstr("already in use"));

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "channel/service_machine.h"
 #include "core/checkpoint_section.h"
 #include "support/service_harness.h"
 
@@ -931,6 +932,22 @@ TEST_F(SequencerTest, NoRequestReachesAnAssertionOrBreaksALedger) {
     ASSERT_TRUE(get_ledger().balance >= Money{} && get_ledger().balance <= kMaxBalance);
   }
   EXPECT_GT(events_.size(), 1'000U);
+}
+
+TEST_F(SequencerTest, NoPartOfACommandWithATradeOfAnUnknownAccountApplies) {
+  ServiceMachine machine{harness_.context, harness_.channels, *sequencer_};
+  const auto apply_trades = [&](AccountId maker_id, AccountId taker_id) {
+    const std::array trades{Trade{.maker = {kAccount}, .taker = {kOtherAccount}},
+                            Trade{.maker = {maker_id}, .taker = {taker_id}}};
+    const Result<> result = machine.apply_command(
+        {make_command_tag(CommandType::kMessages, kEngine), std::as_bytes(std::span{trades})}, {});
+    return result ? "no error" : result.error().message;
+  };
+  EXPECT_THAT(apply_trades(AccountId{99}, kAccount), testing::HasSubstr("unknown account 99"));
+  EXPECT_THAT(apply_trades(kAccount, kNoAccount), testing::HasSubstr("unknown account"));
+  EXPECT_TRUE(events_.empty());
+  EXPECT_EQ(apply_trades(kOtherAccount, kAccount), "no error");
+  EXPECT_EQ(events_.size(), 4);
 }
 
 TEST_F(SequencerTest, LimitChangeLeavesTheKeptFields) {
