@@ -30,6 +30,7 @@ class ChannelTable {
     ++stamp_number_;
     entry_time_ = time;
   }
+  [[nodiscard]] WallTime get_entry_time() const { return entry_time_; }
 
   /// Queues `message`, or drops it if `peer` is a client with no open session.
   template <WireValue Message>

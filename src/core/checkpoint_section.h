@@ -44,6 +44,8 @@ enum class SectionTag : std::uint32_t {
   kActionTimes,
   kAwaitedBounds,
   kKillAuditRows,
+  // Of an engine, since 0.4.0.
+  kFeed = 110,
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -57,6 +59,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kEngineAccounts:
     case SectionTag::kOrders:
     case SectionTag::kCredentialSequences:
+    case SectionTag::kFeed:
     case SectionTag::kExchangeState:
     case SectionTag::kLastLogins:
     case SectionTag::kClientTokens:

@@ -40,7 +40,8 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       orders_{context.nonce},
       market_{context.genesis.market},
       responses_{channels},
-      matcher_{context, accounts_, orders_, responses_, channels, steps_},
+      feed_{context},
+      matcher_{context, accounts_, orders_, responses_, feed_, channels, steps_},
       last_order_reference_{get_engine_base(context)},
       request_count_{context.metrics.add_counter(
           "engine_requests_total", "Order requests admitted under the current epoch")},
@@ -63,6 +64,10 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
 void Engine::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   steps_.start_slice();
   command_time_ = time;
+  feed_.set_time(time.wall);
+  if (!feed_.has_session()) [[unlikely]] {
+    start_feed_session();
+  }
   if (peer.role == Role::kGateway && !messages.empty()) [[likely]] {
     messages = apply_requests(GatewayId{peer.index}, messages);
   }
@@ -70,6 +75,7 @@ void Engine::on_messages(NodeId peer, Bytes messages, EntryTime time) {
     defer_messages(peer, messages);
     return run_slice();
   }
+  feed_.finish_replace();
   open_order_count_.set(orders_.get_order_count());
 }
 
@@ -102,6 +108,7 @@ void Engine::on_log_time_skipped(std::uint32_t milliseconds) {
 
 void Engine::on_peer_silent(NodeId peer) {
   if (peer.role == Role::kGateway) {
+    feed_.set_time(channels_.get_entry_time());
     fences_.cancel_on_disconnect(GatewayId{peer.index});
     resume_command();
   }
@@ -122,6 +129,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kEngineAccounts, accounts_);
   save_section(checkpoint, SectionTag::kOrders, orders_);
   save_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
+  save_optional_section(checkpoint, SectionTag::kFeed, feed_);
 }
 
 void Engine::load_state(Bytes& checkpoint) {
@@ -133,6 +141,8 @@ void Engine::load_state(Bytes& checkpoint) {
   load_section(checkpoint, SectionTag::kEngineAccounts, accounts_);
   load_section(checkpoint, SectionTag::kOrders, orders_);
   load_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
+  feed_.clear_state();
+  std::ignore = try_load_section(checkpoint, SectionTag::kFeed, feed_);
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
@@ -208,6 +218,9 @@ Bytes Engine::apply_next_command(Bytes messages) {
 [[gnu::noinline]] void Engine::run_slice() {
   responses_.select_gateway(kNoGateway);
   steps_.run_slice();
+  if (!has_unfinished_command()) {
+    feed_.finish_replace();
+  }
   open_order_count_.set(orders_.get_order_count());
 }
 
@@ -411,6 +424,7 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const Replace
   }
   origin.account.reserve_amount(is_buy(order.side), request.additional_reserved);
   orders_.unlink_order(index);
+  feed_.replace_order(order, last_order_reference_ + 1);
   order.open_quantity = quantity;
   order.reports_chain = request.reports_chain && order.executed_quantity > 0;
   order.order_id = request.order_id;
@@ -457,6 +471,7 @@ void Engine::on_request(const Origin& origin, const ModifyRequest& request) {
        .quantity = quantity,
        .released = compute_notional(order.price, order.open_quantity - quantity)});
   responses_.complete_request(request.type);
+  feed_.reduce_order(order, quantity);
   orders_.reduce_order(order, index, quantity);
 }
 
@@ -481,6 +496,10 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kInstrumentChanged:
       if (const auto instrument = event.get_body<Instrument>(); instrument.tick_size != Price{}) {
         set_instrument(instrument);
+        if (rule_version_ >= RuleVersion::kRelease040) {
+          feed_.list_instrument(instrument.id, instrument.symbol);
+          feed_.has_session() ? publish_trading_state(instrument.id) : start_feed_session();
+        }
         canceler_.cancel_outside_band(instrument, rule_version_ >= RuleVersion::kRelease040
                                                       ? CancelReason::kPriceBand
                                                       : CancelReason::kReservePrice);
@@ -536,6 +555,12 @@ void Engine::set_instrument(const Instrument& instrument) {
 void Engine::set_market(const MarketState& market, Sequence sequence) {
   const bool was_open = market_.is_open();
   market_.set_market(market);
+  if (market.day_number != feed_.get_next_position().day_number) {
+    start_feed_session();
+  } else if (market_.is_open() != was_open) {
+    feed_.write_system_event(was_open ? itch::SystemCode::kMarketClose
+                                      : itch::SystemCode::kMarketOpen);
+  }
   if (market_.is_open() && !was_open) {
     start_day(sequence);
   } else if (!market_.is_open() && was_open) {
@@ -556,7 +581,41 @@ void Engine::start_day(Sequence sequence) {
 
 void Engine::close_day() {
   canceler_.cancel_accounts([](AccountIndex) { return true; }, CancelReason::kExpired);
-  steps_.add_action([this] { orders_.clear_slots(); });
+  steps_.add_action([this] {
+    orders_.clear_slots();
+    feed_.write_system_event(itch::SystemCode::kSystemClose);
+  });
+}
+
+[[gnu::noinline]] void Engine::start_feed_session() {
+  if (rule_version_ < RuleVersion::kRelease040 || market_.get_day_number() == 0) {
+    return;
+  }
+  const std::vector<InstrumentRules>& instruments = market_.get_instruments();
+  if (!feed_.has_session()) {
+    // The newest instruments are the unknown ones.
+    for (auto index = static_cast<std::uint16_t>(instruments.size()); index-- > 0;) {
+      if (instruments[index].tick_size != Price{} && !feed_.is_known(InstrumentId{index})) {
+        return;
+      }
+    }
+    for (std::size_t index = 0; index < instruments.size(); ++index) {
+      publish_trading_state(static_cast<InstrumentId>(index));
+    }
+  }
+  std::vector<const Order*> orders = list_displayed_orders();
+  std::ranges::sort(orders, {}, &Order::order_reference);
+  feed_.start_session(market_.get_day_number(), orders);
+  feed_.write_system_event(itch::SystemCode::kSystemOpen);
+  if (market_.is_open()) {
+    feed_.write_system_event(itch::SystemCode::kMarketOpen);
+  }
+}
+
+void Engine::publish_trading_state(InstrumentId instrument_id) {
+  const bool is_halted = market_.get_instruments()[to_underlying(instrument_id)].is_halted;
+  feed_.set_trading_state(instrument_id,
+                          is_halted ? itch::TradingState::kHalted : itch::TradingState::kTrading);
 }
 
 }  // namespace kestrel

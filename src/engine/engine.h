@@ -43,6 +43,11 @@ class Engine : public Service {
   [[nodiscard]] MatchNumber get_last_match_number() const {
     return matcher_.get_last_match_number();
   }
+  [[nodiscard]] FeedWriter& get_feed() { return feed_; }
+  /// Returns the orders that the feed shows, in no particular order. No command is unfinished.
+  [[nodiscard]] std::vector<const Order*> list_displayed_orders() const {
+    return orders_.list_orders();
+  }
   /// Affects no result. See StepQueue.
   void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
 
@@ -98,6 +103,9 @@ class Engine : public Service {
   void set_market(const MarketState& market, Sequence sequence);
   void start_day(Sequence sequence);
   void close_day();
+  /// Starts the feed's session for the current day, if it is due and every symbol is known.
+  void start_feed_session();
+  void publish_trading_state(InstrumentId instrument_id);
 
   ChannelTable& channels_;
   StepQueue steps_;
@@ -105,6 +113,7 @@ class Engine : public Service {
   OrderStore orders_;
   MarketTable market_;
   ResponseWriter responses_;
+  FeedWriter feed_;
   Matcher matcher_;
   std::uint64_t last_order_reference_;
   EntryTime command_time_;

@@ -7,10 +7,12 @@
 namespace kestrel {
 
 Matcher::Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
-                 ResponseWriter& responses, ChannelTable& channels, StepQueue& steps)
+                 ResponseWriter& responses, FeedWriter& feed, ChannelTable& channels,
+                 StepQueue& steps)
     : accounts_{accounts},
       orders_{orders},
       responses_{responses},
+      feed_{feed},
       channels_{channels},
       steps_{steps},
       match_count_{context.metrics.add_counter("engine_matches_total", "Matches executed")},
@@ -96,6 +98,7 @@ void Matcher::execute_match(Order& maker, const Taker& taker) {
   record_execution(maker_account, maker, price, quantity, price, Liquidity::kAdded);
   record_execution(taker.account, taker.order, taker.reserve_price, quantity, price,
                    Liquidity::kRemoved);
+  feed_.execute_order(maker, quantity, MatchNumber{last_match_number_});
   match_count_.add();
 }
 

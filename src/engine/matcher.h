@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "engine/account_table.h"
+#include "engine/feed_writer.h"
 #include "engine/order_store.h"
 #include "engine/response_writer.h"
 #include "engine/step_queue.h"
@@ -26,7 +27,7 @@ struct Taker {
 class Matcher {
  public:
   Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
-          ResponseWriter& responses, ChannelTable& channels, StepQueue& steps);
+          ResponseWriter& responses, FeedWriter& feed, ChannelTable& channels, StepQueue& steps);
 
   /// Executes the order, rests or cancels its remainder, and completes its request. A sweep that
   /// exceeds the slice continues as a step.
@@ -45,6 +46,7 @@ class Matcher {
                     CancelReason reason) {
     Order& order = orders_.get_order(index);
     write_canceled(account, order, order.open_quantity - remaining_quantity, order.price, reason);
+    feed_.reduce_order(order, remaining_quantity);
     orders_.reduce_order(order, index, remaining_quantity);
   }
 
@@ -69,6 +71,7 @@ class Matcher {
         taker.account,
         compute_surplus(taker.reserve_price, taker.order.price, taker.order.open_quantity));
     orders_.link_order(taker.order, taker.index, taker.key);
+    feed_.add_order(taker.order);
   }
 
   void take_liquidity(const Taker& taker);
@@ -98,6 +101,7 @@ class Matcher {
   EngineAccountTable& accounts_;
   OrderStore& orders_;
   ResponseWriter& responses_;
+  FeedWriter& feed_;
   ChannelTable& channels_;
   StepQueue& steps_;
   Metric& match_count_;

@@ -24,6 +24,17 @@ void OrderStore::clear_slots() {
   add_slot();  // kNoOrder.
 }
 
+std::vector<const Order*> OrderStore::list_orders() const {
+  std::vector<const Order*> orders;
+  orders.reserve(order_count_);
+  for (OrderIndex index = 0; index < orders_.size(); ++index) {
+    if (const Order& order = read_order(index); order.open_quantity > 0) {
+      orders.push_back(&order);
+    }
+  }
+  return orders;
+}
+
 void OrderStore::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, orders_, first_free_index_);
 }

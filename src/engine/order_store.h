@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "core/snapshot_vector.h"
 #include "engine/order_id_index.h"
@@ -140,6 +141,8 @@ class OrderStore {
     return account_orders_[account_index];
   }
 
+  /// Returns the orders that have an open quantity, in no particular order.
+  [[nodiscard]] std::vector<const Order*> list_orders() const;
   [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
 
   [[nodiscard]] std::size_t estimate_state_size() const { return orders_.size() * sizeof(Order); }

@@ -9,8 +9,9 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
       state_{context.genesis, std::move(sink)},
       grants_{state_, suspended_owners_, channels, context.metrics},
       admin_{context.genesis, state_, suspended_owners_, channels},
-      report_count_{context.metrics.add_counter("sequencer_trade_reports_total",
-                                                "Trade reports sequenced")} {}
+      report_count_{
+          context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
+      genesis_instrument_count_{context.genesis.instruments.size()} {}
 
 Result<> Sequencer::check_engine_messages(Bytes messages) const {
   while (!messages.empty()) {
@@ -41,6 +42,21 @@ void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
 void Sequencer::set_rule_version(RuleVersion version) {
   if (version >= RuleVersion::kRelease040) {
     grants_.get_last_logins() = {};
+    if (rule_version_ < RuleVersion::kRelease040) {
+      repeat_added_instruments();
+    }
+  }
+  rule_version_ = version;
+}
+
+// Earlier engines kept no symbols, which the feed needs. Sequence 0 needs no confirmation.
+void Sequencer::repeat_added_instruments() {
+  for (const Instrument& instrument : state_.get_reference_data().get_instruments()) {
+    if (to_underlying(instrument.id) >= genesis_instrument_count_) {
+      channels_.send_message(make_engine_node(instrument.engine_id),
+                             EngineCommand{.event = make_event(EventType::kInstrumentChanged,
+                                                               kNoAccount, instrument)});
+    }
   }
 }
 
@@ -57,6 +73,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
+  rule_version_ = kCurrentRuleVersion;  // The checkpoint's follows, and is no transition.
   load_section(checkpoint, SectionTag::kExchangeState, state_);
   grants_.load_state(checkpoint);
   load_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);

@@ -44,6 +44,7 @@ class Sequencer final : public Service {
   void answer_outcome_request(const Datagram& datagram, Transport& transport) const;
 
  private:
+  void repeat_added_instruments();
   void apply_messages(Bytes& messages);
   void dispatch_message(NodeId peer, Bytes message);
   // One for each of GatewayToSequencer and EngineToSequencer.
@@ -73,6 +74,8 @@ class Sequencer final : public Service {
   /// other types, and between commands.
   boost::container::static_vector<StreamEvent, 128> reports_;
   Metric& report_count_;
+  std::size_t genesis_instrument_count_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
 };
 
 }  // namespace kestrel
