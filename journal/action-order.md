@@ -25,12 +25,30 @@ The sequencer stores the issue time of each setting's last change, and refuses a
   up to three in all. Accepting the third as it was [failed on a slow link](bugs/late-issue-time.md). Subtracting its excess
   round trip failed too: the action then looked older than an earlier one. So an issue time is an interval, whose start is
   checked and whose end is stored.
-- It goes through the log, and not to the leader's clock, because the log's wall time is corrected by peers and can stand still.
-  Each reading adds 1 ns, and ages under 100 ms count as 0, so sequential actions work while it does.
+- It goes through the log, so that every replica has the same clock. Each reading adds 1 ns, and ages under 100 ms count as 0,
+  so sequential actions work across a gap that the clock omits.
 - A kill reads no clock, so it waits for nothing. It counts as issued at its commit, which errs toward staying killed.
 - Settings are single fields. With one time for each account, two jobs that set different limits would refuse each other.
 
 The cost is one more commit and HTTP round trip for each such action, and at most 384 KiB of checkpoint.
+
+## A clock that never runs ahead
+
+The first clock was the log's wall time. An action that waited for its reading then looked newer after a forward step, and after
+[a new generation](bugs/action-across-generations.md). A reading less an age is safe only on a clock that is never faster than real time.
+
+| Clock | Result, on paper except for the last |
+|---|---|
+| The wall time, with the generation's creation time in the genesis | Compares two hosts' clocks, and leaves the step |
+| A log position | An action that starts during an outage has read none |
+| The log time | Jumps by an hour when the whole group restarts, and by a slow round trip at an election |
+| The log time without the gaps between views | Safe, but a gap includes up to a minute of idle time. A `resume` during an ordinary election would be refused for a `halt` long before it |
+| Each gap counts as far as both the log time and the wall time agree | Wrong if a slow election meets a skewed clock |
+| **Each gap counts as long as the new leader has held the last entry, by its own monotonic clock** | Chosen. Within a few milliseconds at an ordinary election; a restart of the whole group counts as 0 |
+
+An omitted duration makes an action look older, so an earlier one could undo it. The stored time of an action from before the
+view is therefore raised by what the clock may have omitted. The cost: of two actions on one setting that both wait through a
+restart of the whole group, or through two elections, the first to arrive wins, and the other gets `superseded`.
 
 ## The sequence of a kill or a close
 

@@ -1,6 +1,6 @@
 # action-across-generations: an action that waits through a new generation undoes a later one
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,7 +9,11 @@ reinstates the account. The runbook says to stop programs that retry, but the co
 
 Cause: A generation refuses only the issue times that an earlier one supplied, and it has none of that one's action times.
 
-Fix: Not made. Superseding all that precedes the generation's first view had no effect, because the log's wall time is 0 until its first
-command. The genesis could store the time at which the generation was created.
+Fix: Issue times no longer come from a wall clock, which also let a forward step make a waiting action look newer. They count
+[the time that is known to have passed](../action-order.md#a-clock-that-never-runs-ahead) in the sequencer's log, and a generation
+supersedes everything before its first view.
 
-Test: `test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill[True]` in tests/cluster/test_action_order.py, an expected failure.
+Failed attempt: The same rule on the wall time had no effect, because that is 0 until the log's first command.
+
+Test: `test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill[True]` in tests/cluster/test_action_order.py,
+`SequencerTest.StepOfTheWallClockDoesNotMoveTheActionClock`, and tests/unit/sequencer/action_times_test.cpp.

@@ -17,7 +17,7 @@ namespace kestrel::admin {
 class AdminNode final : public Node {
  public:
   using ReplyHandler = std::function<void(const AdminReply&)>;
-  using TimeHandler = std::function<void(std::optional<WallTime>)>;
+  using TimeHandler = std::function<void(std::optional<LogTime>)>;
 
   /// An attempt that is unanswered this long has an unknown outcome.
   static constexpr Duration kSubmitTimeout = 8s;

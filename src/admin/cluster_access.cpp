@@ -79,10 +79,10 @@ void ClusterAccess::release_audit_rows(std::span<const AuditRowKey> keys) {
   });
 }
 
-std::future<std::optional<WallTime>> ClusterAccess::request_action_time() {
-  const auto result = std::make_shared<std::promise<std::optional<WallTime>>>();
+std::future<std::optional<LogTime>> ClusterAccess::request_action_time() {
+  const auto result = std::make_shared<std::promise<std::optional<LogTime>>>();
   auto future = result->get_future();
-  const auto set_time = [result](std::optional<WallTime> time) { result->set_value(time); };
+  const auto set_time = [result](std::optional<LogTime> time) { result->set_value(time); };
   if (!loop_.execute_task([&] { node_.request_action_time(set_time); })) {
     set_time(std::nullopt);
   }

@@ -46,7 +46,7 @@ class ClusterAccess {
                                                            std::string_view audit_row);
   void release_audit_rows(std::span<const AuditRowKey> keys);
   /// Does not wait. As AdminNode::request_action_time.
-  [[nodiscard]] std::future<std::optional<WallTime>> request_action_time();
+  [[nodiscard]] std::future<std::optional<LogTime>> request_action_time();
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
   /// As AdminNode::find_unconfirmed_reply.

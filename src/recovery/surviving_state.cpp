@@ -35,7 +35,7 @@ class ReplayedSequencer final : public Service {
   void on_log_time_skipped(std::uint32_t milliseconds) override {
     sequencer_.on_log_time_skipped(milliseconds);
   }
-  void on_view_started(Duration log_time_gap) override { sequencer_.on_view_started(log_time_gap); }
+  void on_view_started(const ViewGap& gap) override { sequencer_.on_view_started(gap); }
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override {
     sequencer_.save_state(checkpoint);

@@ -18,10 +18,12 @@ HistoryId make_history_id(std::uint64_t nonce, std::uint64_t view) {
 }
 
 /// Only a jump separates two entries by kUnknownDowntime, unless the whole group was paused.
-std::uint32_t compute_skipped_milliseconds(EntryTime last_time, EntryTime time) {
+std::uint32_t compute_skipped_milliseconds(EntryTime last_time, EntryTime time,
+                                           Duration min_tail_age) {
   const Duration jump = time.log - last_time.log;
   if (jump < GroupClock::kUnknownDowntime) {
-    return 0;
+    return static_cast<std::uint32_t>(
+        std::chrono::ceil<std::chrono::milliseconds>(jump - std::min(jump, min_tail_age)).count());
   }
   const Duration elapsed = std::clamp<Duration>(time.wall - last_time.wall, {}, jump);
   return static_cast<std::uint32_t>((jump - elapsed) / 1ms);
@@ -106,7 +108,8 @@ bool EntryWriter::append_context(std::uint8_t responder_index) {
                      .rule_version = select_rule_version()};
   if (log_.get_last_index() < view_start_.index) {
     context.skipped_milliseconds = compute_skipped_milliseconds(
-        log_.get_tail().get_time(), {group_.now.wall, context.base_time.log});
+        log_.get_tail().get_time(), {group_.now.wall, context.base_time.log},
+        log_.get_min_tail_age());
   }
   // Until the first command, no backup may have reported its clock.
   if (has_commands_) {

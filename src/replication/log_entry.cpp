@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "core/ids.h"
+#include "replication/group_clock.h"
 #include "storage/crc32c.h"
 
 namespace kestrel {
@@ -125,13 +126,17 @@ Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previ
   if (previous.is_v1()) {
     state_machine.upgrade_state();
   }
-  if (cursor.context.skipped_milliseconds != 0) {
+  ViewGap gap{previous.get_time().log, cursor.get_time().log};
+  if (gap.get_duration() < replication::GroupClock::kUnknownDowntime) {
+    gap.max_elapsed = gap.get_duration();
+    gap.min_elapsed =
+        std::max<Duration>(gap.max_elapsed - cursor.context.skipped_milliseconds * 1ms, {});
+  } else if (cursor.context.skipped_milliseconds != 0) {
     state_machine.get_application().on_log_time_skipped(cursor.context.skipped_milliseconds);
   }
   if (cursor.context.history_id != previous.context.history_id) {
     if (cursor.context.rule_version >= RuleVersion::kViewGaps) {
-      state_machine.get_application().on_view_started(cursor.get_time().log -
-                                                      previous.get_time().log);
+      state_machine.get_application().on_view_started(gap);
     }
     state_machine.on_history_started(cursor.context.history_id);
   }

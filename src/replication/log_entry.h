@@ -51,8 +51,9 @@ struct LogContext {
   Flag is_checkpoint = false;   // Every replica takes a checkpoint after this entry.
   Flag is_wall_frozen = false;  // The leader's wall clock is behind the log's.
   RuleVersion rule_version{};
-  /// In a view's first entry, the part of a jump of the log time that the leader's wall clock does
-  /// not show to have passed. Modulo 2^32.
+  /// In a view's first entry, the part of the gap in log time that the leader cannot show to have
+  /// passed, modulo 2^32: by its wall clock if the gap is a jump of kUnknownDowntime, and
+  /// otherwise, since rule version 3, by its monotonic clock.
   std::uint32_t skipped_milliseconds = 0;
 };
 

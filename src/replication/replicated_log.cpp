@@ -55,6 +55,7 @@ void ReplicatedLog::poll() {
   if (foreign_marker_ && state_.is_voter()) [[unlikely]] {
     store_.move_marker(std::exchange(foreign_marker_, nullptr));
   }
+  tail_age_.observe_tail(get_last_position(), group_.now.monotonic);
   store_.poll(get_urgent_sync_index());
 }
 

@@ -9,6 +9,7 @@
 #include "replication/durable_state.h"
 #include "replication/log_iterator.h"
 #include "replication/log_store.h"
+#include "replication/tail_age.h"
 
 namespace kestrel::replication {
 
@@ -40,6 +41,9 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t get_base_index() const { return base_index_; }
   [[nodiscard]] std::uint64_t get_last_index() const { return get_tail().index; }
   [[nodiscard]] LogPosition get_last_position() const { return get_tail().get_position(); }
+  [[nodiscard]] Duration get_min_tail_age() const {
+    return tail_age_.get_min_age(get_last_position(), group_.now.monotonic);
+  }
   /// `index` is at most the last index. The view of a trimmed entry of format 1 may be too low.
   [[nodiscard]] LogPosition get_position(std::uint64_t index) const;
   /// The first entry of each view, also of those that are trimmed.
@@ -123,6 +127,7 @@ class ReplicatedLog {
   Marker& marker_;
   DurableState& state_;
   LogStore store_;
+  TailAge tail_age_;
   std::optional<PendingScan> pending_scan_;
   MarkerPointer foreign_marker_;  // Stays unchanged until this replica is a voter.
   bool has_import_write_failed_ = false;

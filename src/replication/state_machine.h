@@ -22,6 +22,17 @@ struct Command {
   RuleVersion rule_version{};
 };
 
+/// From the entry before a view to the view's first entry. The two log times are from different
+/// clocks, so their difference need not be the time that has elapsed.
+struct ViewGap {
+  LogTime start_time;  // 0 at the start of a log.
+  LogTime end_time;
+  Duration min_elapsed{};
+  Duration max_elapsed = Duration::max();
+
+  [[nodiscard]] Duration get_duration() const { return end_time - start_time; }
+};
+
 /// How a replica schedules its work around the logic that a StateMachine's commands drive.
 class Application {
  public:
@@ -39,9 +50,8 @@ class Application {
   /// The log time has jumped by `milliseconds`, modulo 2^32, more than the time that passed. Every
   /// replica gets this call at the same entry.
   virtual void on_log_time_skipped(std::uint32_t /*milliseconds*/) {}
-  /// A view's first entry is `log_time_gap` after the previous entry. The two times are from
-  /// different clocks, so any part of the gap may not have passed.
-  virtual void on_view_started(Duration /*log_time_gap*/) {}
+  /// Every replica gets this call at each view's first entry.
+  virtual void on_view_started(const ViewGap& /*gap*/) {}
 
   /// Returns whether only the responder's output matters. A leader that does not respond then
   /// applies commands when it is idle, and otherwise as soon as they are committed.

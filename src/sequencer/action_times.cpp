@@ -17,12 +17,17 @@ std::uint64_t pack_name(const Name& name) {
 
 }  // namespace
 
-WallTime ActionTimes::read_clock(WallTime entry_time) {
-  clock_ = std::max(clock_ + Duration{1}, entry_time);
-  return clock_;
+void ActionTimes::on_view_started(const ViewGap& gap) {
+  // An earlier generation or release has changed settings at unknown times.
+  const bool has_unrecorded_changes =
+      clock_.is_unused() && (generation_ > 0 || gap.start_time != LogTime{});
+  clock_.on_view_started(gap);
+  if (has_unrecorded_changes) {
+    dropped_time_ = read_clock(gap.end_time);
+  }
 }
 
-bool ActionTimes::is_superseded(const AdminRequest& request, WallTime issue_time) const {
+bool ActionTimes::is_superseded(const AdminRequest& request, LogTime issue_time) const {
   return request.event.type != kAccountKilled &&
          std::ranges::any_of(list_settings(request), [&](const Setting& setting) {
            const auto entry = times_.find(setting);
@@ -30,12 +35,13 @@ bool ActionTimes::is_superseded(const AdminRequest& request, WallTime issue_time
          });
 }
 
-void ActionTimes::record_action(const AdminRequest& request, WallTime issue_time,
-                                WallTime entry_time, Duration uncertainty) {
-  const WallTime now = read_clock(entry_time);
-  const WallTime time = request.event.type == kAccountKilled
-                            ? now
-                            : std::min(issue_time, now - uncertainty) + uncertainty;
+void ActionTimes::record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
+                                Duration uncertainty) {
+  const LogTime now = read_clock(entry_time);
+  const LogTime time =
+      request.event.type == kAccountKilled
+          ? now
+          : clock_.find_latest_time(std::min(issue_time, now - uncertainty) + uncertainty);
   for (const Setting& setting : list_settings(request)) {
     settings_by_time_.erase({std::exchange(times_[setting], time), setting});
     settings_by_time_.emplace(time, setting);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/serialization.h"
+#include "sequencer/action_clock.h"
 #include "wire/admin_messages.h"
 
 namespace kestrel {
@@ -15,22 +16,24 @@ namespace kestrel {
 /// retried. It stores the issue time of the last change of each setting, such as an account's kill
 /// switch, one of its limits, or an instrument's halt.
 ///
-/// All times are readings of this object's clock, so no other host's clock matters. It follows the
-/// log's wall time, and rises with each reading even if that does not.
+/// All times are those of one ActionClock, so no other host's clock matters.
 class ActionTimes {
  public:
   /// Beyond it the oldest time is dropped, and every action up to that time counts as superseded.
   static constexpr std::size_t kCapacity = 16'384;
 
-  [[nodiscard]] WallTime read_clock(WallTime entry_time);
+  explicit ActionTimes(unsigned generation = 0) : generation_{generation} {}
+
+  [[nodiscard]] LogTime read_clock(LogTime entry_time) { return clock_.read_time(entry_time); }
+  void on_view_started(const ViewGap& gap);
   /// Is false for a kill, and for a request that changes no setting.
-  [[nodiscard]] bool is_superseded(const AdminRequest& request, WallTime issue_time) const;
+  [[nodiscard]] bool is_superseded(const AdminRequest& request, LogTime issue_time) const;
   /// `request` has applied, and was issued at most `uncertainty` after `issue_time`. A kill counts
   /// as issued now, so it supersedes all that are in flight.
-  void record_action(const AdminRequest& request, WallTime issue_time, WallTime entry_time,
+  void record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
                      Duration uncertainty = {});
 
-  [[nodiscard]] bool is_empty() const { return clock_ == WallTime{}; }
+  [[nodiscard]] bool is_empty() const { return clock_.is_unused(); }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
@@ -48,10 +51,11 @@ class ActionTimes {
 
   [[nodiscard]] static std::vector<Setting> list_settings(const AdminRequest& request);
 
-  WallTime clock_;
-  WallTime dropped_time_;  // The latest that `times_` has dropped.
-  std::map<Setting, WallTime> times_;
-  std::set<std::pair<WallTime, Setting>> settings_by_time_;  // The entries of `times_`.
+  unsigned generation_;
+  ActionClock clock_;
+  LogTime dropped_time_;  // No change that `times_` lacks was issued after it.
+  std::map<Setting, LogTime> times_;
+  std::set<std::pair<LogTime, Setting>> settings_by_time_;  // The entries of `times_`.
 };
 
 }  // namespace kestrel

@@ -31,32 +31,33 @@ AdminProcessor::AdminProcessor(const Genesis& genesis, ExchangeState& state,
       request_log_{genesis},
       commands_{channels},
       withdrawals_{state, channels},
-      actions_{state, suspended_owners, commands_, withdrawals_} {}
+      actions_{state, suspended_owners, commands_, withdrawals_},
+      action_times_{genesis.generation} {}
 
-void AdminProcessor::on_message(NodeId peer, const AdminRequest& request, WallTime time) {
+void AdminProcessor::on_message(NodeId peer, const AdminRequest& request, EntryTime time) {
   on_request(peer, request, time);
 }
 
-void AdminProcessor::on_message(NodeId peer, const OrderedAdminRequest& ordered, WallTime time) {
+void AdminProcessor::on_message(NodeId peer, const OrderedAdminRequest& ordered, EntryTime time) {
   on_request(peer, ordered.request, time, ordered.issue_time, ordered.uncertainty_ms * 1ms);
 }
 
-void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, WallTime time) {
+void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, EntryTime time) {
   channels_.send_message(
-      peer, ActionTimeReply{.tag = request.tag, .time = action_times_.read_clock(time)});
+      peer, ActionTimeReply{.tag = request.tag, .time = action_times_.read_clock(time.log)});
 }
 
-void AdminProcessor::on_message(NodeId peer, const AuditRowPart& part, WallTime /*time*/) {
+void AdminProcessor::on_message(NodeId peer, const AuditRowPart& part, EntryTime /*time*/) {
   kill_audit_rows_.add_part(peer, part);
 }
 
 void AdminProcessor::on_message(NodeId /*peer*/, const AuditRowRelease& release,
-                                WallTime /*time*/) {
+                                EntryTime /*time*/) {
   kill_audit_rows_.release_row(release.key);
 }
 
-void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTime time,
-                                std::optional<WallTime> issue_time, Duration uncertainty) {
+void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, EntryTime time,
+                                std::optional<LogTime> issue_time, Duration uncertainty) {
   Batch& batch = batches_[peer];
   if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
     batch.push_back(request);
@@ -67,7 +68,7 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTi
   const CompletedRequest outcome{.request_id = request.request_id,
                                  .refused_index = request.attempt_id,
                                  .is_transfer = is_transfer(request.event),
-                                 .request_date = get_expiry_date(request, time),
+                                 .request_date = get_expiry_date(request, time.wall),
                                  .request_id_high = request.request_id_high};
   active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time,
                                 issue_time, uncertainty});
@@ -230,7 +231,7 @@ void AdminProcessor::apply_part(std::size_t index) {
     active_->market_open = *event;
     if (active_->batch[index].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
       active_->market_open.set_body(
-          MarketOpen{.market = event->get_body<MarketState>(), .time = active_->time});
+          MarketOpen{.market = event->get_body<MarketState>(), .time = active_->time.wall});
     }
     return begin_phase(&AdminProcessor::prepare_market_open);
   }
@@ -314,7 +315,7 @@ RequestStatus AdminProcessor::check_admission() const {
 
 void AdminProcessor::record_ordered_action() {
   const StreamEvent& event = active_->batch[0].event;
-  action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time,
+  action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time.log,
                               active_->uncertainty);
   if ((event.type == EventType::kAccountKilled &&
        state_.find_ledger(event.account_id)->is_kill_pending) ||
@@ -361,7 +362,7 @@ void AdminProcessor::complete_active_request(RequestStatus status, std::size_t r
   }
   if (active_->batch[0].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
     active_->outcome.request_date =
-        request_log_.select_storage_date(active_->outcome, get_date(active_->time));
+        request_log_.select_storage_date(active_->outcome, get_date(active_->time.wall));
   }
   complete_request(active_->peer, active_->outcome, refused_index);
   end_active_request();

@@ -23,11 +23,11 @@ class AdminProcessor {
                  ChannelTable& channels);
 
   // One for each of AdminToSequencer. `time` is that of the log entry.
-  void on_message(NodeId peer, const AdminRequest& request, WallTime time);
-  void on_message(NodeId peer, const OrderedAdminRequest& ordered, WallTime time);
-  void on_message(NodeId peer, const ActionTimeRequest& request, WallTime time);
-  void on_message(NodeId peer, const AuditRowPart& part, WallTime time);
-  void on_message(NodeId peer, const AuditRowRelease& release, WallTime time);
+  void on_message(NodeId peer, const AdminRequest& request, EntryTime time);
+  void on_message(NodeId peer, const OrderedAdminRequest& ordered, EntryTime time);
+  void on_message(NodeId peer, const ActionTimeRequest& request, EntryTime time);
+  void on_message(NodeId peer, const AuditRowPart& part, EntryTime time);
+  void on_message(NodeId peer, const AuditRowRelease& release, EntryTime time);
 
   [[nodiscard]] bool has_unfinished_request() const { return active_.has_value(); }
   void resume_request();
@@ -35,6 +35,7 @@ class AdminProcessor {
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
   void on_command_applied(NodeId engine, Sequence sequence);
   void on_channel_closed(NodeId peer);
+  void on_view_started(const ViewGap& gap) { action_times_.on_view_started(gap); }
   /// Ends an open day, as if the risk desk had asked for it.
   void close_market();
 
@@ -61,17 +62,17 @@ class AdminProcessor {
     Batch& batch;
     CompletedRequest outcome;
     AccountIndex existing_account_count = 0;
-    WallTime time;                       // Of the log entry.
-    std::optional<WallTime> issue_time;  // Only of an OrderedAdminRequest.
-    Duration uncertainty{};              // Of `issue_time`.
+    EntryTime time;                     // Of the log entry.
+    std::optional<LogTime> issue_time;  // Only of an OrderedAdminRequest.
+    Duration uncertainty{};             // Of `issue_time`.
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;
     StreamEvent market_open;  // Committed once the accounts are reset.
   };
 
-  void on_request(NodeId peer, const AdminRequest& request, WallTime time,
-                  std::optional<WallTime> issue_time = std::nullopt, Duration uncertainty = {});
+  void on_request(NodeId peer, const AdminRequest& request, EntryTime time,
+                  std::optional<LogTime> issue_time = std::nullopt, Duration uncertainty = {});
 
   void hash_part(std::size_t index);
   void check_part(std::size_t index);

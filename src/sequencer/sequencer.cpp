@@ -60,6 +60,14 @@ void Sequencer::repeat_added_instruments() {
   }
 }
 
+void Sequencer::on_view_started(const ViewGap& gap) {
+  if (rule_version_ >= RuleVersion::kRelease040) {
+    admin_.on_view_started(gap);
+  } else {
+    grants_.get_last_logins().on_view_started(gap.get_duration());
+  }
+}
+
 void Sequencer::resume_command() {
   admin_.resume_request();
   apply_messages(deferred_messages_);
@@ -118,7 +126,7 @@ void Sequencer::apply_messages(Bytes& messages) {
 void Sequencer::dispatch_message(NodeId peer, Bytes message) {
   const auto apply = [&](const auto& fields) { on_message(peer, fields); };
   const auto apply_admin_message = [&](const auto& fields) {
-    admin_.on_message(peer, fields, command_time_.wall);
+    admin_.on_message(peer, fields, command_time_);
   };
   const bool is_known = GatewayToSequencer::visit_message(message, apply) ||
                         EngineToSequencer::visit_message(message, apply) ||

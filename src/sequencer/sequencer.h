@@ -26,9 +26,7 @@ class Sequencer final : public Service {
   void on_log_time_skipped(std::uint32_t milliseconds) override {
     grants_.get_last_logins().on_log_time_skipped(milliseconds * 1ms);
   }
-  void on_view_started(Duration log_time_gap) override {
-    grants_.get_last_logins().on_view_started(log_time_gap);
-  }
+  void on_view_started(const ViewGap& gap) override;
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

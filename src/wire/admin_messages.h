@@ -23,7 +23,7 @@ struct ActionTimeReply {
   MessageType type = MessageType::kActionTimeReply;
   std::array<std::uint8_t, 7> padding{};
   std::uint64_t tag = 0;
-  WallTime time;
+  LogTime time;  // Of the ActionClock.
 };
 
 /// A whole batch of one request. It gets kSuperseded if an action with a later `issue_time` has
@@ -37,7 +37,7 @@ struct OrderedAdminRequest {
   /// It may have been issued this much after `issue_time`, and supersedes the actions up to then.
   std::uint32_t uncertainty_ms = 0;
   /// When its caller issued it, by ActionTimeReply::time. The default stands for its commit.
-  WallTime issue_time = WallTime::max();
+  LogTime issue_time = LogTime::max();
   AdminRequest request;
 };
 

@@ -42,10 +42,7 @@ def test_delayed_action_does_not_undo_a_later_one(desk):
                                                "account reinstate 1 --issue-time 12")
 
 
-@pytest.mark.parametrize("starts_new_generation", [
-    False, pytest.param(True, marks=pytest.mark.xfail(
-        reason="action-across-generations: the command reads the new generation's clock",
-        raises=AssertionError, strict=True))])
+@pytest.mark.parametrize("starts_new_generation", [False, True])
 def test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill(cluster, desk,
                                                                          starts_new_generation):
     first, second = cluster.get_nodes("admin")

@@ -60,7 +60,7 @@ class AdminClient {
     bool is_duplicated = false;
     std::optional<Sequence> sequence;  // Set once it has succeeded.
     std::optional<Duration> delay;     // Of a delayed request, until that has passed.
-    WallTime issue_time = WallTime::max();
+    LogTime issue_time = LogTime::max();
     /// Requests from this id on were submitted after `issue_time` was read.
     std::optional<RequestId> first_later_id;
     /// Requests that were unanswered at its submission.

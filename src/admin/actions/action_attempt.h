@@ -58,7 +58,7 @@ class ActionAttempt {
   std::uint64_t file_size_ = 0;  // After this attempt's newest record.
   ApiResult<Json> result_;
   std::optional<IssueTimeQuery> issue_time_query_;
-  ApiResult<IssueTime> issue_time_ = IssueTime{.time = WallTime::max()};
+  ApiResult<IssueTime> issue_time_ = IssueTime{.time = LogTime::max()};
   RequestKey key_;
   Submission submission_;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.

@@ -10,7 +10,7 @@ namespace kestrel::admin {
 namespace {
 
 /// A lower age counts as 0. An action that has not waited then follows every earlier one, also
-/// while the log's wall time stands still after a clock's step.
+/// just after the clock has omitted a gap between two views.
 constexpr Duration kMinAge = 100ms;
 constexpr Duration kRetryInterval = 20ms;
 
@@ -19,14 +19,15 @@ constexpr Duration kRetryInterval = 20ms;
 std::optional<IssueTime> IssueTimeEstimate::add_reading(IssueTime reading, Duration round_trip,
                                                         Duration corrected_duration) {
   const Duration excess = round_trip - std::max(kMaxError, corrected_duration);
+  generation_ = std::min(generation_, reading.generation);
   earliest_time_ = std::max(earliest_time_, reading.time - std::max(excess, Duration{}));
   latest_time_ = std::min(latest_time_, reading.time + reading.uncertainty_ms * 1ms);
   if (round_trip > kMaxError && ++reading_count_ < kMaxReadingCount) {
     return std::nullopt;
   }
-  const WallTime time = std::max(std::min(earliest_time_, latest_time_), WallTime{});
+  const LogTime time = std::max(std::min(earliest_time_, latest_time_), LogTime{});
   const Duration uncertainty = std::max(latest_time_ - time, Duration{});
-  return IssueTime{reading.generation, time, static_cast<std::uint32_t>(uncertainty / 1ms)};
+  return IssueTime{generation_, time, static_cast<std::uint32_t>(uncertainty / 1ms)};
 }
 
 IssueTimeQuery::IssueTimeQuery(ClusterAccess& cluster, MonotonicTime issue_instant,
@@ -40,7 +41,7 @@ IssueTimeQuery::IssueTimeQuery(ClusterAccess& cluster, MonotonicTime issue_insta
 std::optional<ApiResult<IssueTime>> IssueTimeQuery::poll_result() {
   const MonotonicTime now = read_clocks().monotonic;
   if (reply_.valid() && reply_.wait_for(0s) == std::future_status::ready) {
-    if (const std::optional<WallTime> time = reply_.get()) {
+    if (const std::optional<LogTime> time = reply_.get()) {
       const Duration age = send_time_ - issue_instant_;
       const IssueTime reading{cluster_.get_genesis().generation,
                               *time - (age < kMinAge ? Duration{} : age)};
@@ -76,7 +77,7 @@ ApiResult<IssueTime> parse_issue_time(const std::string& text) {
     return make_api_error(kInvalidArgument, "issue_time: \"{}\" is not a result of `action time`",
                           text);
   }
-  return IssueTime{std::stoull(match[1]), WallTime{Duration{std::stoll(match[2])}},
+  return IssueTime{std::stoull(match[1]), LogTime{Duration{std::stoll(match[2])}},
                    static_cast<std::uint32_t>(std::stoul(match[3]))};
 }
 

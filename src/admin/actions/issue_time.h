@@ -13,7 +13,7 @@ namespace kestrel::admin {
 /// The value of the parameter `issue_time`. The fields are as in OrderedAdminRequest.
 struct IssueTime {
   std::uint64_t generation = 0;
-  WallTime time;
+  LogTime time;
   std::uint32_t uncertainty_ms = 0;
 };
 
@@ -31,8 +31,9 @@ class IssueTimeEstimate {
                                                      Duration corrected_duration = {});
 
  private:
-  WallTime earliest_time_;
-  WallTime latest_time_ = WallTime::max();
+  std::uint64_t generation_ = UINT64_MAX;  // The action precedes every later one.
+  LogTime earliest_time_;
+  LogTime latest_time_ = LogTime::max();
   int reading_count_ = 0;
 };
 
@@ -52,7 +53,7 @@ class IssueTimeQuery {
   MonotonicTime deadline_;
   MonotonicTime send_time_;
   IssueTimeEstimate estimate_;
-  std::future<std::optional<WallTime>> reply_;
+  std::future<std::optional<LogTime>> reply_;
 };
 
 [[nodiscard]] std::string format_issue_time(IssueTime issue_time);

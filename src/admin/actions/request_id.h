@@ -17,10 +17,10 @@ struct RequestKey {
   std::uint64_t id_high = 0;  // An independent hash of the same text.
   Date date{};                // Only of an id in the form of generate_request_id.
   bool is_date_recent = false;
-  std::uint32_t attempt_id = 0;           // Random and non-zero.
-  CyclicHour hour{};                      // Of this attempt.
-  WallTime issue_time = WallTime::max();  // See OrderedAdminRequest.
-  std::uint32_t uncertainty_ms = 0;       // Likewise.
+  std::uint32_t attempt_id = 0;         // Random and non-zero.
+  CyclicHour hour{};                    // Of this attempt.
+  LogTime issue_time = LogTime::max();  // See OrderedAdminRequest.
+  std::uint32_t uncertainty_ms = 0;     // Likewise.
 
   [[nodiscard]] AuditRowKey get_row_key() const { return {id, id_high, attempt_id}; }
 };

@@ -141,17 +141,19 @@ async function fetchIssueTime(issueInstant) {
   const findMaximum = (first, second) => first > second ? first : second;
   let earliestTime = 0n;
   let latestTime = Infinity;
+  let firstGeneration;
   for (let readingCount = 1; ; ++readingCount) {
     const sendInstant = readClocks();
     const reply = await fetchQuery("action/time", {age_ms: getElapsedMs(issueInstant, sendInstant)});
     const roundTripMs = getElapsedMs(sendInstant, readClocks());
     const excessMs = Math.max(0, roundTripMs - Math.max(MAX_ISSUE_TIME_ERROR_MS, reply.duration_ms));
     const [generation, reading, uncertaintyMs] = reply.issue_time.split("-").map(BigInt);
+    firstGeneration ??= generation;
     earliestTime = findMaximum(earliestTime, reading - BigInt(excessMs) * NANOSECONDS_PER_MS);
     latestTime = findMinimum(latestTime, reading + uncertaintyMs * NANOSECONDS_PER_MS);
     if (roundTripMs <= MAX_ISSUE_TIME_ERROR_MS || readingCount === MAX_ISSUE_TIME_READING_COUNT) {
       const time = findMinimum(earliestTime, latestTime);
-      return `${generation}-${time}-${(latestTime - time) / NANOSECONDS_PER_MS}`;
+      return `${firstGeneration}-${time}-${(latestTime - time) / NANOSECONDS_PER_MS}`;
     }
   }
 }

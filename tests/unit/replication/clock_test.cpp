@@ -113,6 +113,28 @@ TEST_F(ClockTest, RestartedGroupLogsTheTimeThatItSkips) {
   }
 }
 
+TEST_F(ClockTest, ViewGapBoundsTheElapsedTimeOfALeaderChange) {
+  proposal_probability = 0;
+  run_for(2s);
+  kill_replica(0);
+  run_for(1s);
+  const ViewGap gap = get_chain(2).last_view_gap;
+  EXPECT_GT(gap.min_elapsed, 1900ms);
+  EXPECT_LE(gap.min_elapsed, gap.max_elapsed);
+  EXPECT_LT(gap.max_elapsed, gap.min_elapsed + 50ms);
+}
+
+TEST_F(ClockTest, ViewGapOfARestartedGroupHasNoBounds) {
+  for (const std::uint8_t index : {0, 1, 2}) {
+    kill_replica(index);
+  }
+  run_for(3s);
+  start_missing_replicas();
+  run_for(2s);
+  EXPECT_EQ(get_chain(2).last_view_gap.min_elapsed, 0s);
+  EXPECT_EQ(get_chain(2).last_view_gap.max_elapsed, Duration::max());
+}
+
 TEST_F(ClockTest, BackupWhoseClockHasGainedKnowsWhetherItsLeaderContactIsRecent) {
   const auto has_contact = [&] { return get_replica(2).has_recent_leader_contact(read_clocks(2)); };
   hosts[2].monotonic_clock_offset = 1s;

@@ -57,6 +57,7 @@ class HashChain final : public Application, public StateMachine {
   void on_log_time_skipped(std::uint32_t milliseconds) override {
     last_skipped_time = milliseconds * 1ms;
   }
+  void on_view_started(const ViewGap& gap) override { last_view_gap = gap; }
   bool can_leader_defer_apply() const override { return can_defer_apply; }
 
   void load_v1_state(Bytes checkpoint) override { load_state(checkpoint); }
@@ -92,6 +93,7 @@ class HashChain final : public Application, public StateMachine {
   std::size_t upgrade_count = 0;
   std::vector<HistoryId> history_ids;
   Duration last_skipped_time{};
+  ViewGap last_view_gap;
   bool can_defer_apply = false;
   bool is_checked = true;
   bool is_installable = true;

@@ -7,7 +7,7 @@ namespace {
 
 using enum EventType;
 
-constexpr WallTime kNow{1000h};
+constexpr LogTime kNow{1000h};
 
 AdminRequest make_request(EventType type, std::uint32_t account_id = 1) {
   return {.event = {.account_id = AccountId{account_id}, .type = type}};
@@ -70,7 +70,7 @@ TEST(ActionTimesTest, OnlyALaterChangeOfTheSameSettingSupersedes) {
   };
   for (const auto& [name, earlier, later, is_superseded] : test_cases) {
     ActionTimes times;  // The log's time stands still.
-    const WallTime earlier_time = times.read_clock(kNow);
+    const LogTime earlier_time = times.read_clock(kNow);
     times.record_action(later, times.read_clock(kNow), kNow);
     EXPECT_EQ(times.is_superseded(earlier, earlier_time), is_superseded) << name;
     EXPECT_FALSE(times.is_superseded(earlier, times.read_clock(kNow - 1h))) << name;
@@ -79,24 +79,89 @@ TEST(ActionTimesTest, OnlyALaterChangeOfTheSameSettingSupersedes) {
 
 TEST(ActionTimesTest, OnlyAKillCountsAsIssuedAtItsCommit) {
   ActionTimes times;
-  times.record_action(make_limits(UINT8_MAX), kNow, kNow + 2s);
-  times.record_action(make_request(kAccountKilled), kNow, kNow + 2s);
-  EXPECT_FALSE(times.is_superseded(make_limits(UINT8_MAX), kNow + 1s));
-  EXPECT_TRUE(times.is_superseded(make_request(kAccountReinstated), kNow + 1s));
+  const LogTime issue_time = times.read_clock(kNow);
+  times.record_action(make_limits(UINT8_MAX), issue_time, kNow + 2s);
+  times.record_action(make_request(kAccountKilled), issue_time, kNow + 2s);
+  EXPECT_FALSE(times.is_superseded(make_limits(UINT8_MAX), issue_time + 1s));
+  EXPECT_TRUE(times.is_superseded(make_request(kAccountReinstated), issue_time + 1s));
 }
 
 TEST(ActionTimesTest, FutureIssueTimeBlocksNoLaterAction) {
   ActionTimes times;
-  times.record_action(make_limits(UINT8_MAX), kNow + 1h, kNow);
+  times.record_action(make_limits(UINT8_MAX), times.read_clock(kNow) + 1h, kNow);
   EXPECT_FALSE(times.is_superseded(make_limits(UINT8_MAX), times.read_clock(kNow)));
+}
+
+TEST(ActionTimesTest, ActionFromBeforeAGenerationOrAnUpgradeIsSuperseded) {
+  struct TestCase {
+    const char* name;
+    unsigned generation;
+    LogTime previous_entry_time;
+    bool is_superseded;
+  };
+  const TestCase test_cases[] = {
+      {"new cluster", 0, LogTime{}, false},
+      {"new generation", 1, LogTime{}, true},
+      {"log of an earlier release", 0, kNow - 1h, true},
+  };
+  for (const auto& [name, generation, previous_entry_time, is_superseded] : test_cases) {
+    ActionTimes times{generation};
+    times.on_view_started({previous_entry_time, kNow});
+    times.on_view_started({kNow + 2s, kNow + 1h + 2s});
+    const LogTime reading = times.read_clock(kNow + 1h + 3s);
+    const AdminRequest reinstatement = make_request(kAccountReinstated);
+    EXPECT_EQ(times.is_superseded(reinstatement, reading - 3100ms), is_superseded) << name;
+    EXPECT_FALSE(times.is_superseded(reinstatement, reading - 2900ms)) << name;
+  }
+}
+
+/// Two actions are issued at every pair of instants around two gaps. Each reads the clock either at
+/// once or after the gaps, and the later one applies first.
+TEST(ActionTimesTest, NoActionUndoesALaterOneAcrossGapsBetweenViews) {
+  constexpr int kEndSecond = 20;
+  struct Gap {
+    Duration log_duration;
+    Duration min_elapsed;
+    Duration max_elapsed;
+  };
+  for (const Gap gap : {Gap{4s, 4s, 4s}, Gap{9s, 1s, 9s}, Gap{1h, 0s, Duration::max()}}) {
+    ActionTimes times;
+    std::vector<std::pair<int, LogTime>> issue_times;  // With the true second of each.
+    LogTime log_time = kNow;
+    for (int second = 0; second < kEndSecond; ++second) {
+      if (second == 3 || second == 11) {  // Each gap lasts 4 s.
+        times.on_view_started(
+            {log_time, log_time + gap.log_duration, gap.min_elapsed, gap.max_elapsed});
+        log_time += gap.log_duration;
+        second += 4;
+      }
+      issue_times.emplace_back(second, times.read_clock(log_time));
+      log_time += 1s;
+    }
+    for (int second = 0; second < kEndSecond; ++second) {
+      issue_times.emplace_back(second, times.read_clock(log_time) - (kEndSecond - second) * 1s);
+    }
+    for (const auto& [first_second, first_time] : issue_times) {
+      for (const auto& [other_second, other_time] : issue_times) {
+        ActionTimes copy = times;
+        copy.record_action(make_limits(UINT8_MAX), first_time, log_time);
+        const bool is_superseded = copy.is_superseded(make_limits(UINT8_MAX), other_time);
+        const bool is_order_known = gap.min_elapsed == gap.max_elapsed && first_second >= 7;
+        if (other_second < first_second || (is_order_known && other_second > first_second)) {
+          EXPECT_EQ(is_superseded, other_second < first_second)
+              << "seconds " << first_second << " and " << other_second;
+        }
+      }
+    }
+  }
 }
 
 TEST(ActionTimesTest, DroppedTimeStillSupersedes) {
   ActionTimes times;
-  const WallTime issue_time = times.read_clock(kNow);
+  const LogTime issue_time = times.read_clock(kNow);
   for (std::uint32_t account_id = 0; account_id <= ActionTimes::kCapacity; ++account_id) {
     EXPECT_FALSE(times.is_superseded(make_limits(UINT8_MAX), issue_time));
-    times.record_action(make_request(kAccountKilled, account_id), WallTime::max(), kNow);
+    times.record_action(make_request(kAccountKilled, account_id), LogTime::max(), kNow);
   }
   const AdminRequest reinstatement = make_request(kAccountReinstated, 0);
   EXPECT_TRUE(times.is_superseded(reinstatement, issue_time));

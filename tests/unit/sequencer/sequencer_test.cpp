@@ -180,6 +180,11 @@ TEST_F(LegacyLoginTest, LogTimeJumpIsNotReportedAsGrantAge) {
 
 class LegacyLoginAgeTest : public SequencerTest {
  protected:
+  void SetUp() override {
+    SequencerTest::SetUp();
+    sequencer_->set_rule_version(RuleVersion::kViewGaps);
+  }
+
   AcquireReply send_login(NodeId gateway, Duration log_time, Duration age = {}) {
     const LoginAcquireRequest request{
         .age_us = static_cast<std::uint32_t>(age / 1us),
@@ -192,14 +197,14 @@ class LegacyLoginAgeTest : public SequencerTest {
 TEST_F(LegacyLoginAgeTest, GrantAgeExcludesClockDriftAndViewGaps) {
   EXPECT_EQ(send_login(kGatewayA, 1s).conflict_age_ms, 0);
   EXPECT_EQ(send_login(kGatewayB, 3s).conflict_age_ms, 1998);
-  sequencer_->on_view_started(1h);
-  sequencer_->on_view_started(300ms);
+  sequencer_->on_view_started({.end_time = LogTime{1h}});
+  sequencer_->on_view_started({.end_time = LogTime{300ms}});
   EXPECT_EQ(send_login(kGatewayA, 1h + 4300ms).conflict_age_ms, 999);
 }
 
 TEST_F(LegacyLoginAgeTest, GrantsOfDifferentViewsAreNotConcurrent) {
   send_login(kGatewayA, 1s, 500ms);
-  sequencer_->on_view_started(60ms);
+  sequencer_->on_view_started({.end_time = LogTime{60ms}});
   EXPECT_EQ(send_login(kGatewayB, 1070ms, 520ms).conflict_age_ms, 9);
 }
 
@@ -623,6 +628,13 @@ TEST_F(SequencerTest, DayRollResetsFilledOnlyAfterEveryEnginesLastTrade) {
   EXPECT_EQ(events_.back().get_body<MarketState>().day_number, 2U);
 }
 
+TEST_F(SequencerTest, StepOfTheWallClockDoesNotMoveTheActionClock) {
+  sequencer_->on_messages(kAdmin, to_bytes(ActionTimeRequest{}), {kNow, LogTime{1s}});
+  sequencer_->on_messages(kAdmin, to_bytes(ActionTimeRequest{}), {kNow + 1h, LogTime{3s}});
+  const auto replies = harness_.take_messages<ActionTimeReply>(kAdmin);
+  EXPECT_EQ(replies.at(1).time - replies.at(0).time, 2s);
+}
+
 TEST_F(SequencerTest, SupersededReinstatementStaysRefused) {
   send_message(kAdmin, ActionTimeRequest{});
   OrderedAdminRequest reinstatement{
@@ -637,7 +649,7 @@ TEST_F(SequencerTest, SupersededReinstatementStaysRefused) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     send_message(kAdmin, reinstatement);
     EXPECT_EQ(take_reply().status, RequestStatus::kSuperseded);
-    reinstatement.issue_time = WallTime::max();
+    reinstatement.issue_time = LogTime::max();
   }
   EXPECT_TRUE(get_ledger().is_killed);
 }
