@@ -50,6 +50,7 @@ template <typename NodeType>
 Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto disk = runtime.open_disk();
   KESTREL_RETURN_IF_ERROR(disk);
+  add_disk_stall_route(runtime);
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
   std::jthread record_thread;
   if constexpr (std::is_same_v<NodeType, EngineNode>) {

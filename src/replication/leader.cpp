@@ -78,6 +78,20 @@ void Leader::offer_handover(std::uint8_t peer_index, const Ack& ack) {
   }
 }
 
+bool Leader::can_backups_sync_a_view() const {
+  return std::ranges::all_of(senders_, [this](const BackupSender& sender) {
+    return sender.get_last_ack().sync_duration <
+           kMaxSyncTimeoutFactor * group_.config.leader_timeout;
+  });
+}
+
+/// Both backups must work, or the next leader's commits would still wait for this replica.
+bool Leader::are_backups_serving() const {
+  return std::ranges::all_of(senders_, [](const BackupSender& sender) {
+    return sender.get_readiness().can_respond && sender.get_silence_time() < kMaxYieldTime;
+  });
+}
+
 void Leader::check_own_speed() {
   const Duration now = group_.active_time;
   if (yield_end_time_) {
@@ -93,23 +107,17 @@ void Leader::check_own_speed() {
       std::min(first.backup_link.round_trip, second.backup_link.round_trip) > 0ns;
   const LinkSample link{std::max(first.backup_link.round_trip, second.backup_link.round_trip),
                         std::max(first.backup_link.train_time, second.backup_link.train_time)};
-  slowness_.poll(now,
-                 {.last_index = log_.get_last_index(),
-                  .delivered_index = std::max(first.matched.index, second.matched.index),
-                  .synced_index = log_.get_synced_index(),
-                  .backups_synced_index = std::min(first.synced_index, second.synced_index),
-                  .can_backups_sync_a_view = std::max(first.sync_duration, second.sync_duration) <
-                                             kMaxSyncTimeoutFactor * group_.config.leader_timeout,
-                  .appended_bytes = log_.get_tail().offset,
-                  .backup_link = is_measured ? link : LinkSample{}});
+  slowness_.poll(now, {.last_index = log_.get_last_index(),
+                       .delivered_index = std::max(first.matched.index, second.matched.index),
+                       .synced_index = log_.get_synced_index(),
+                       .backups_synced_index = std::min(first.synced_index, second.synced_index),
+                       .can_backups_sync_a_view = can_backups_sync_a_view(),
+                       .appended_bytes = log_.get_tail().offset,
+                       .backup_link = is_measured ? link : LinkSample{}});
   const char* const slow_part = std::ranges::all_of(senders_, &BackupSender::are_acks_lost)
                                     ? "lossy link"
                                     : slowness_.find_slow_part(now);
-  // Both backups must work, or the next leader's commits would still wait for this replica.
-  const auto is_serving = [](const BackupSender& sender) {
-    return sender.get_readiness().can_respond && sender.get_silence_time() < kMaxYieldTime;
-  };
-  if (slow_part == nullptr || !std::ranges::all_of(senders_, is_serving) ||
+  if (slow_part == nullptr || !are_backups_serving() ||
       !(first.readiness.can_lead || second.readiness.can_lead)) {
     return;
   }
@@ -148,6 +156,9 @@ void Leader::update_commit_index() {
 void Leader::poll() {
   handover_.poll(group_.active_time, log_.get_last_index());
   check_own_speed();
+  if (!can_backups_sync_a_view() || !are_backups_serving()) {
+    backups_unfit_time_ = group_.active_time;
+  }
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
   const bool is_unanswered = group_.active_time - last_ack_time_ >=
@@ -183,6 +194,9 @@ LogDemand Leader::get_demand() const {
           std::min(first.rebuild_index, second.rebuild_index)};
 }
 
-bool Leader::is_disk_stalled() const { return writer_.get_stall_time() >= kDiskStallTimeout; }
+bool Leader::is_disk_stalled(Duration apply_stall_time) const {
+  return std::min(std::max(writer_.get_stall_time(), apply_stall_time),
+                  group_.active_time - backups_unfit_time_) >= kDiskStallTimeout;
+}
 
 }  // namespace kestrel::replication

@@ -49,8 +49,9 @@ class Leader {
                     senders_[1].get_last_ack().echoed_send_time);
   }
   [[nodiscard]] LogDemand get_demand() const;
-  /// Returns whether the log has refused appends for so long that a peer should lead.
-  [[nodiscard]] bool is_disk_stalled() const;
+  /// Returns whether this replica's disk has stopped commits for so long that a peer should lead,
+  /// and the backups' disks have not. `apply_stall_time` is how long the application has paused.
+  [[nodiscard]] bool is_disk_stalled(Duration apply_stall_time) const;
 
  private:
   [[nodiscard]] std::size_t get_backup_number(std::uint8_t peer_index) const {
@@ -60,6 +61,8 @@ class Leader {
   [[nodiscard]] Duration get_min_round_trip_time() const {
     return std::min(senders_[0].get_round_trip_time(), senders_[1].get_round_trip_time());
   }
+  [[nodiscard]] bool can_backups_sync_a_view() const;
+  [[nodiscard]] bool are_backups_serving() const;
   void offer_handover(std::uint8_t peer_index, const Ack& ack);
   void check_own_speed();
   [[nodiscard]] std::uint8_t select_responder();
@@ -77,6 +80,7 @@ class Leader {
   ResponderSelector responder_selector_;
   std::optional<std::size_t> responding_backup_;
   Duration last_commit_time_{};
+  Duration backups_unfit_time_{};  // When the backups could last not continue without this replica.
   /// When either backup's ack last followed the previous one without a loss.
   Duration last_ack_time_ = group_.active_time;
 };

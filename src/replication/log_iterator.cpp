@@ -79,7 +79,7 @@ void LogIterator::load_block() {
   if (mode_ == ReadMode::kBlocking) {
     read_block();
   } else {
-    operation_ = store_->disk_.run_task(read_block, DiskQueue::kRead);
+    operation_ = store_->disk_.run_task(read_block, DiskQueue::kLogRead);
   }
 }
 

@@ -44,8 +44,7 @@ class LogIterator {
 
   [[nodiscard]] Bytes read_at_cursor() {
     const std::uint64_t size = store_->tail_.offset - cursor_.offset;
-    if (cursor_.offset < store_->ring_start_offset_ || size > store_->marker_.get_capacity())
-        [[unlikely]] {
+    if (cursor_.offset < store_->marker_.get_start_offset()) [[unlikely]] {
       return read_from_file();
     }
     const Bytes ring = store_->marker_.get_ring(cursor_.offset);

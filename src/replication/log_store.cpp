@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace kestrel::replication {
@@ -12,6 +13,12 @@ constexpr Duration kWriteInterval = 5ms;
 constexpr Duration kSyncInterval = 50ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr std::size_t kMaxInitialIndexSize = 32'768;
+/// The ring grows for this long, so a stall of 10 s delays no append, and a disk that stays slower
+/// than the load causes back-pressure.
+constexpr Duration kMaxGrowthTime = 15s;
+/// Limits of the unsynced log, in segments. In fsync mode, commits wait for the disk anyway.
+constexpr std::size_t kMaxUnsyncedSegmentCount = 32;
+constexpr std::size_t kMaxFsyncSegmentCount = 2;
 
 }  // namespace
 
@@ -19,6 +26,8 @@ LogStore::LogStore(GroupContext& group, Disk& disk, Marker& marker)
     : group_{group},
       disk_{disk},
       marker_{marker},
+      max_unsynced_bytes_{group.config.segment_bytes *
+                          (group.is_fsync() ? kMaxFsyncSegmentCount : kMaxUnsyncedSegmentCount)},
       index_{std::min(group.config.checkpoint_interval_bytes / kIndexStride * 5 + 16,
                       kMaxInitialIndexSize)},
       task_{std::make_shared<WriteTask>(WriteTask{{disk, group.is_fsync()}})} {}
@@ -63,15 +72,11 @@ Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint, bool is_m
 
 ByteBuffer LogStore::read_marked_entries(const Marker::UnsyncedRange& range,
                                          Recovery& recovery) const {
-  ByteBuffer entries;
-  const std::uint64_t end_offset = range.end_offset;
-  for (const Bytes part : marker_.get_parts(range.start.offset, end_offset)) {
-    append_bytes(entries, part);
-  }
+  ByteBuffer entries = marker_.copy_unsynced_bytes();
   LogCursor end = range.start;
   entries.resize(take_intact_entries(entries, end).size());
   recovery.marked_position = end.get_position();
-  if (end.offset != end_offset) {
+  if (end.offset != range.end_offset) {
     recovery.corruption = {fmt::format("the marker is corrupt at index {}", end.index + 1)};
   }
   return entries;
@@ -113,7 +118,6 @@ Result<> LogStore::finish_recovery() {
   needs_rewind_ = true;
   KESTREL_RETURN_IF_ERROR(sync_and_wait());
   marker_.restart_ring(tail_);
-  ring_start_offset_ = tail_.offset;
   return {};
 }
 
@@ -126,8 +130,6 @@ void LogStore::index_tail() {
 }
 
 void LogStore::truncate_suffix(const LogCursor& end) {
-  const std::uint64_t lap_offset = tail_.offset - std::min(tail_.offset, marker_.get_capacity());
-  ring_start_offset_ = std::min(std::max(ring_start_offset_, lap_offset), end.offset);
   tail_ = end;
   ++truncation_count_;
   marker_.set_end_offset(end.offset);
@@ -138,6 +140,9 @@ void LogStore::truncate_suffix(const LogCursor& end) {
     }
   }
   marker_.set_synced_cursor(synced_);
+  if (end.offset < marker_.get_start_offset()) {
+    marker_.restart_ring(end);
+  }
   while (index_.back().offset > end.offset) {
     index_.pop_back();
   }
@@ -152,7 +157,6 @@ void LogStore::reset(const LogCursor& checkpoint) {
   tail_ = checkpoint;
   synced_ = checkpoint;
   written_ = checkpoint;
-  ring_start_offset_ = checkpoint.offset;
   ++truncation_count_;
   segments_ = {checkpoint};
   index_.clear();
@@ -169,7 +173,7 @@ void LogStore::reset(const LogCursor& checkpoint) {
 }
 
 void LogStore::trim_prefix(std::uint64_t index) {
-  while (index_.size() > 1 && index_[1].index <= index) {
+  while (index_.size() > 1 && index_[1].index <= std::min(index, synced_.index)) {
     index_.pop_front();
   }
   // A segment is removed only once the header of its successor is synced.
@@ -187,46 +191,13 @@ void LogStore::trim_prefix(std::uint64_t index) {
       DiskQueue::kBulk);
 }
 
-void LogStore::check_marker() {
-  if (marker_operation_) {
-    if (disk_.is_complete(*marker_operation_)) {
-      finish_marker_recreation();
-    }
-    return;
+void LogStore::poll(std::uint64_t urgent_index, bool is_voter) {
+  allocator_.check_file();
+  // After a truncation, the write in progress may still read any slot.
+  if (!needs_rewind_) {
+    allocator_.resize_ring(is_voter && !group_.is_fsync() && get_sync_duration() < kMaxGrowthTime);
   }
-  if (group_.now.monotonic < next_marker_check_time_) {
-    return;
-  }
-  next_marker_check_time_ = group_.now.monotonic + kMarkerCheckInterval;
-  const MarkerPointer& mapping = marker_.get_mapping();
-  if (mapping && marker_.read_unsynced_range() && mapping->is_unlinked()) {
-    // The allocation takes milliseconds, and this queue never waits for a write or a sync.
-    marker_operation_ =
-        disk_.run_task([&disk = disk_, result = new_marker_,
-                        size = mapping->get_bytes().size()] { *result = disk.map_marker(size); },
-                       DiskQueue::kRead);
-  }
-}
-
-void LogStore::finish_marker_recreation() {
-  marker_operation_.reset();
-  if (!*new_marker_) {
-    marker_error_ = new_marker_->error();
-    return;
-  }
-  marker_error_.reset();
-  spdlog::warn("{}: recreated the marker, whose file was removed", group_.name);
-  move_marker(std::exchange(**new_marker_, nullptr));
-}
-
-void LogStore::move_marker(MarkerPointer mapping) {
-  // Unmapping takes milliseconds, so another thread does it.
-  disk_.run_task([previous = marker_.move_to(std::move(mapping))] {}, DiskQueue::kBulk);
-  ring_start_offset_ = synced_.offset;
-}
-
-void LogStore::poll(std::uint64_t urgent_index) {
-  check_marker();
+  group_.metrics.unsynced_bytes.set(tail_.offset - synced_.offset);
   if (operation_) {
     if (!disk_.is_complete(*operation_)) {
       return;
@@ -235,8 +206,8 @@ void LogStore::poll(std::uint64_t urgent_index) {
   }
   const Duration now = group_.active_time;
   const bool is_dirty = synced_.offset != tail_.offset || needs_rewind_;
-  const bool is_filling =
-      tail_.offset - synced_.offset >= std::min(marker_.get_capacity(), max_unsynced_bytes_) / 4;
+  const bool is_filling = tail_.offset - synced_.offset >=
+                          std::min(marker_.get_extent_size(), group_.config.segment_bytes / 2);
   if (is_dirty && (synced_.index < urgent_index || is_filling) && !write_error_) {
     start_write(true);
     disk_.wake_queue(DiskQueue::kSync);
@@ -253,18 +224,39 @@ void LogStore::poll(std::uint64_t urgent_index) {
   }
 }
 
+/// A backlog is written one extent at a time, so that each sync frees a slot.
+LogCursor LogStore::find_write_end() const {
+  const std::uint64_t max_offset = written_.offset + marker_.get_extent_size();
+  if (tail_.offset <= max_offset) {
+    return tail_;
+  }
+  const auto next =
+      std::partition_point(index_.begin(), index_.end(),
+                           [=](const LogCursor& cursor) { return cursor.offset <= max_offset; });
+  if (next != index_.begin()) {
+    return *std::prev(next);
+  }
+  // At startup, the index lacks the marker's entries before the checkpoint.
+  LogCursor end = written_;
+  while (end.offset + kMaxEntrySize <= max_offset) {
+    Bytes entries = marker_.get_ring(end.offset);
+    end.advance(*consume_entry(entries));
+  }
+  return end;
+}
+
 void LogStore::start_write(bool should_sync) {
   const Duration now = group_.active_time;
   if (written_.offset == synced_.offset && written_.offset != tail_.offset && !needs_rewind_ &&
       written_.offset - segments_.back().offset >= group_.config.segment_bytes) {
     segments_.push_back(written_);
   }
+  task_end_ = find_write_end();
   task_->request = {segments_.back(), written_.offset,
-                    marker_.get_parts(written_.offset, tail_.offset),
+                    marker_.get_parts(written_.offset, task_end_.offset),
                     std::exchange(needs_rewind_, false), should_sync};
   task_->marker = marker_.get_mapping();
-  task_end_ = tail_;
-  write_start_time_ = now;
+  write_start_time_ = has_backlog_ ? write_start_time_ : now;
   next_write_time_ = now + kWriteInterval;
   if (should_sync) {
     next_sync_time_ = now + kSyncInterval;
@@ -279,6 +271,7 @@ void LogStore::start_write(bool should_sync) {
 void LogStore::finish_write() {
   operation_.reset();
   task_->marker = nullptr;
+  has_backlog_ = task_->result && tail_.offset - task_end_.offset > marker_.get_extent_size();
   if (!task_->result) {
     write_error_ = task_->result.error();
     written_ = synced_;
@@ -287,13 +280,14 @@ void LogStore::finish_write() {
     return;
   }
   written_ = task_end_;
+  if (task_->request.should_sync || has_backlog_) {
+    sync_duration_ = group_.active_time - write_start_time_;
+  }
   if (task_->request.should_sync) {
     write_error_.reset();
-    sync_duration_ = group_.active_time - write_start_time_;
     synced_ = written_;
     marker_.set_synced_cursor(synced_);
   }
-  group_.metrics.unsynced_bytes.set(tail_.offset - synced_.offset);
 }
 
 void LogStore::wait_for_write() {
@@ -305,8 +299,10 @@ void LogStore::wait_for_write() {
 
 Result<> LogStore::sync_and_wait() {
   wait_for_write();
-  start_write(true);
-  wait_for_write();
+  do {
+    start_write(true);
+    wait_for_write();
+  } while (task_->result && synced_.offset != tail_.offset);
   return task_->result;
 }
 

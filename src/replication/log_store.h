@@ -8,7 +8,7 @@
 
 #include "replication/group_context.h"
 #include "replication/log_segment.h"
-#include "replication/marker.h"
+#include "replication/marker_allocator.h"
 
 namespace kestrel::replication {
 
@@ -32,11 +32,10 @@ class LogStore {
   /// Makes the files equal to what scan found, and syncs them. Blocks. May be repeated.
   [[nodiscard]] Result<> finish_recovery();
 
-  /// Returns room for the next entry, or no bytes while the disk is a ring or two segments behind.
+  /// Returns room for the next entry, or no bytes while the disk is too far behind.
   [[nodiscard]] MutableBytes reserve_entry(std::size_t size) const {
-    const std::uint64_t unsynced_bytes = tail_.offset - synced_.offset;
-    const bool has_room =
-        unsynced_bytes + size <= marker_.get_capacity() && unsynced_bytes < max_unsynced_bytes_;
+    const bool has_room = tail_.offset - synced_.offset < max_unsynced_bytes_ &&
+                          marker_.reserve_through(tail_.offset + size);
     return has_room ? marker_.get_ring(tail_.offset).first(size) : MutableBytes{};
   }
   /// Appends `entry`, which was written to the reserved room. It survives a process crash at once.
@@ -52,25 +51,24 @@ class LogStore {
   void trim_prefix(std::uint64_t index);
 
   /// Collects and starts writes. Entries through `urgent_index` are synced without delay.
-  void poll(std::uint64_t urgent_index);
+  /// `is_voter` says that commits may need this log, so that its ring grows instead of filling.
+  void poll(std::uint64_t urgent_index, bool is_voter = true);
   [[nodiscard]] Result<> sync_and_wait();
-  /// Recreates the marker if its file was removed. It never waits for a write, because the marker
-  /// matters most while that fails or hangs. Call it at least once in kMarkerCheckInterval.
-  void check_marker();
-  static constexpr Duration kMarkerCheckInterval = 250ms;
-  /// Continues the ring in `mapping`.
-  void move_marker(MarkerPointer mapping);
+  /// See MarkerAllocator.
+  void check_marker() { allocator_.check_file(); }
+  static constexpr Duration kMarkerCheckInterval = MarkerAllocator::kCheckInterval;
+  void move_marker(MarkerPointer mapping) { allocator_.move_marker(std::move(mapping)); }
 
-  /// Returns how long the last sync took, or the one in progress if that is longer.
+  /// Returns how long the last sync took, or the write in progress if that is longer. The writes of
+  /// one backlog count as one.
   [[nodiscard]] Duration get_sync_duration() const {
-    const bool is_syncing = operation_ && task_->request.should_sync;
-    return std::max(sync_duration_, is_syncing ? group_.active_time - write_start_time_ : 0ns);
+    return std::max(sync_duration_, operation_ ? group_.active_time - write_start_time_ : 0ns);
   }
   [[nodiscard]] const LogCursor& get_tail() const { return tail_; }
   [[nodiscard]] const LogCursor& get_synced_cursor() const { return synced_; }
   /// The failure of the last write or of the marker's recreation, until that succeeds.
   [[nodiscard]] const std::optional<Error>& get_write_error() const {
-    return write_error_ ? write_error_ : marker_error_;
+    return write_error_ ? write_error_ : allocator_.get_error();
   }
 
  private:
@@ -99,18 +97,18 @@ class LogStore {
   [[nodiscard]] bool match_checkpoint(const LogCursor& checkpoint);
   [[nodiscard]] ByteBuffer read_marked_entries(const Marker::UnsyncedRange& range,
                                                Recovery& recovery) const;
+  [[nodiscard]] LogCursor find_write_end() const;
   void start_write(bool should_sync);
   void finish_write();
-  void finish_marker_recreation();
   void wait_for_write();
 
   GroupContext& group_;
   Disk& disk_;
   Marker& marker_;
-  std::uint64_t max_unsynced_bytes_ = 2 * group_.config.segment_bytes;
+  MarkerAllocator allocator_{group_, disk_, marker_};
+  std::uint64_t max_unsynced_bytes_;
   LogCursor tail_;
   std::uint64_t next_indexed_offset_ = UINT64_MAX;
-  std::uint64_t ring_start_offset_ = 0;  // The ring never held the bytes before it.
   std::uint64_t truncation_count_ = 0;
   LogCursor synced_;
   LogCursor written_;
@@ -122,14 +120,11 @@ class LogStore {
   std::optional<DiskOperation> operation_;
   LogCursor task_end_;
   std::optional<Error> write_error_;
-  std::shared_ptr<Result<MarkerPointer>> new_marker_ = std::make_shared<Result<MarkerPointer>>();
-  std::optional<DiskOperation> marker_operation_;  // Fills `new_marker_`.
-  std::optional<Error> marker_error_;
+  bool has_backlog_ = false;  // The last write left more than one write can take.
   Duration write_start_time_{};
   Duration sync_duration_{};
   Duration next_write_time_{};
   Duration next_sync_time_{};
-  MonotonicTime next_marker_check_time_;
 };
 
 }  // namespace kestrel::replication

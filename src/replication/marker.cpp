@@ -11,6 +11,7 @@ class PrivateMapping final : public MarkerMapping {
   explicit PrivateMapping(std::size_t size) : bytes_(size) {}
 
   MutableBytes get_bytes() override { return bytes_; }
+  Result<> resize(std::size_t /*size*/) override { return make_error("the marker has no file"); }
   bool is_unlinked() override { return false; }
 
  private:
@@ -19,20 +20,18 @@ class PrivateMapping final : public MarkerMapping {
 
 }  // namespace
 
-Result<> Marker::open(std::size_t capacity) {
+Result<> Marker::open(std::size_t extent_size) {
   static_assert(sizeof(Header) <= kMarkerHeaderSize && offsetof(Header, v1_records) == 64);
-  auto mapping = disk_.map_marker(kMarkerHeaderSize + capacity + kMaxEntrySize);
+  static_assert(kMarkerHeaderSize + kMaxSlotCount * (kMaxExtentSize + kMaxEntrySize) <=
+                kMaxMarkerSize);
+  configured_extent_size_ = extent_size;
+  extent_size_ = extent_size;
+  auto mapping = disk_.map_marker(compute_file_size(kMinSlotCount));
   KESTREL_RETURN_IF_ERROR(mapping);
   attach_mapping(std::move(*mapping));
-  configured_capacity_ = capacity;
-  capacity_ = capacity;
-  if (header_->version != kReplicationFormatVersion) {
-    return {};
-  }
-  const std::size_t max_capacity = mapping_->get_bytes().size() - kMarkerHeaderSize - kMaxEntrySize;
-  if (std::has_single_bit(header_->capacity) && header_->capacity <= max_capacity) {
-    capacity_ = header_->capacity;
-  } else {
+  if (read_unsynced_range()) {
+    extent_size_ = header_->extent_size;
+  } else if (header_->version == kReplicationFormatVersion) {
     header_->version = 0;
   }
   return {};
@@ -48,32 +47,92 @@ void Marker::restart_ring(const LogCursor& start) {
   set_end_offset(0);  // An end before the start is an empty range.
   set_synced_cursor(start);
   set_end_offset(start.offset);
-  capacity_ = configured_capacity_;
-  header_->capacity = capacity_;
+  extent_size_ = configured_extent_size_;
+  header_->extent_size = extent_size_;
   header_->version = kReplicationFormatVersion;
+  free_slots_ = ~std::bitset<kMaxSlotCount>{} >> (kMaxSlotCount - slot_count_);
+  start_offset_ = start.offset;
+  reserved_offset_ = start.offset - start.offset % extent_size_;
+  std::ignore = assign_next_slot();
+}
+
+/// Takes the lowest slot, so that the last one becomes free for remove_slot.
+bool Marker::assign_next_slot() {
+  if (free_slots_.none() && !free_oldest_slot()) {
+    return false;
+  }
+  std::uint8_t number = 0;
+  while (!free_slots_.test(number)) {
+    ++number;
+  }
+  free_slots_.reset(number);
+  header_->slot_numbers[get_extent_index(extent_size_, reserved_offset_)] = number;
+  reserved_offset_ += extent_size_;
+  return true;
+}
+
+bool Marker::free_oldest_slot() {
+  const std::uint64_t end_offset = start_offset_ - start_offset_ % extent_size_ + extent_size_;
+  if (end_offset > get_synced_offset()) {
+    return false;
+  }
+  free_slots_.set(header_->slot_numbers[get_extent_index(extent_size_, start_offset_)]);
+  start_offset_ = end_offset;
+  return true;
+}
+
+bool Marker::remove_slot() {
+  while (!free_slots_.test(slot_count_ - 1)) {
+    if (!free_oldest_slot()) {
+      return false;
+    }
+  }
+  free_slots_.reset(--slot_count_);
+  return true;
+}
+
+void Marker::copy_between_slots(std::uint64_t offset, std::size_t size) {
+  const std::size_t position = offset % extent_size_;
+  const std::uint64_t extent_offset = offset - position;
+  if (position >= kMaxEntrySize) {
+    std::memcpy(get_ring(extent_offset + extent_size_).data(),
+                &get_ring(extent_offset)[extent_size_], position + size - extent_size_);
+  } else if (extent_offset > start_offset_) {
+    std::memcpy(&get_ring(extent_offset - extent_size_)[extent_size_ + position],
+                get_ring(offset).data(), std::min(size, kMaxEntrySize - position));
+  }
 }
 
 MarkerPointer Marker::detach_file() {
   MarkerPointer file = mapping_;
-  attach_mapping(std::make_shared<PrivateMapping>(file->get_bytes().size()));
+  extent_size_ = configured_extent_size_;
+  attach_mapping(std::make_shared<PrivateMapping>(compute_file_size(slot_count_)));
   return file;
 }
 
 MarkerPointer Marker::move_to(MarkerPointer mapping) {
   const UnsyncedRange range = *read_unsynced_range();
-  const auto parts = get_parts(range.start.offset, range.end_offset);
+  const ByteBuffer unsynced_bytes = copy_unsynced_bytes();
   const Bytes record = read_record();
+  const Header& previous_header = *header_;
   MarkerPointer previous_mapping = mapping_;
   attach_mapping(std::move(mapping));
   header_->version = 0;
-  std::memcpy(get_ring(range.start.offset).data(), parts[0].data(), parts[0].size());
-  std::memcpy(ring_, parts[1].data(), parts[1].size());
-  mirror_write(0, kMaxEntrySize);
+  header_->slot_numbers = previous_header.slot_numbers;
+  for (std::size_t size = 0; size < unsynced_bytes.size();) {
+    const MutableBytes slot = get_ring(range.start.offset + size);
+    std::memcpy(slot.data(), &unsynced_bytes[size],
+                std::min(slot.size(), unsynced_bytes.size() - size));
+    size += slot.size() - kMaxEntrySize;
+  }
   write_record(record);
   set_synced_cursor(range.start);
   set_end_offset(range.end_offset);
-  header_->capacity = capacity_;
+  header_->extent_size = extent_size_;
   header_->version = kReplicationFormatVersion;
+  while (reserved_offset_ > 0 && free_oldest_slot()) {  // It is 0 until restart_ring.
+  }
+  start_offset_ = range.start.offset;
   return previous_mapping;
 }
 
@@ -98,39 +157,53 @@ void Marker::write_record(Bytes record) {
   header_->record.write(slot);
 }
 
-std::optional<Marker::UnsyncedRange> Marker::read_unsynced_range() const {
-  if (header_->version != kReplicationFormatVersion) {
-    return std::nullopt;
-  }
-  const LogCursor& start = header_->synced_cursor.read();
-  const std::uint64_t end_offset = std::max(header_->end_offset.load(), start.offset);
-  return UnsyncedRange{start, start.offset + std::min(end_offset - start.offset, capacity_)};
-}
-
-std::optional<LogPosition> Marker::read_last_position(Bytes file) {
-  if (file.size() < kMarkerHeaderSize) {
+std::optional<Marker::UnsyncedRange> Marker::read_unsynced_range(Bytes file) {
+  if (file.size() < kMarkerHeaderSize + kMaxEntrySize) {
     return std::nullopt;
   }
   const Header& header = *reinterpret_cast<const Header*>(file.data());
-  if (header.version != kReplicationFormatVersion || !std::has_single_bit(header.capacity) ||
-      header.capacity > file.size() - kMarkerHeaderSize) {
+  const std::size_t ring_size = file.size() - kMarkerHeaderSize - kMaxEntrySize;
+  if (header.version != kReplicationFormatVersion || !std::has_single_bit(header.extent_size) ||
+      header.extent_size < kMinExtentSize || header.extent_size > ring_size) {
     return std::nullopt;
   }
-  LogCursor cursor = header.synced_cursor.read();
-  const std::uint64_t end_offset = std::max(header.end_offset.load(), cursor.offset);
-  const Bytes ring = file.subspan(kMarkerHeaderSize, header.capacity);
-  ByteBuffer entries;
-  append_bytes(entries, ring.subspan(cursor.offset % ring.size()));
-  append_bytes(entries, ring.first(cursor.offset % ring.size()));
-  entries.resize(std::min(entries.size(), end_offset - cursor.offset));
-  take_intact_entries(entries, cursor);
-  return cursor.offset == end_offset ? std::optional{cursor.get_position()} : std::nullopt;
+  const LogCursor& start = header.synced_cursor.read();
+  const std::uint64_t end_offset = std::max(header.end_offset.load(), start.offset);
+  return UnsyncedRange{start, start.offset + std::min(end_offset - start.offset, ring_size)};
+}
+
+ByteBuffer Marker::copy_unsynced_bytes(Bytes file) {
+  const Header& header = *reinterpret_cast<const Header*>(file.data());
+  const UnsyncedRange range = *read_unsynced_range(file);
+  ByteBuffer bytes;
+  bytes.reserve(range.end_offset - range.start.offset);
+  for (std::uint64_t offset = range.start.offset; offset < range.end_offset;
+       offset = range.start.offset + bytes.size()) {
+    const Bytes slot = find_in_ring(header, &file[kMarkerHeaderSize], header.extent_size, offset);
+    if (slot.data() + slot.size() > file.data() + file.size()) {
+      break;
+    }
+    append_bytes(bytes,
+                 slot.first(std::min(slot.size() - kMaxEntrySize, range.end_offset - offset)));
+  }
+  return bytes;
+}
+
+std::optional<LogPosition> Marker::read_last_position(Bytes file) {
+  const auto range = read_unsynced_range(file);
+  if (!range) {
+    return std::nullopt;
+  }
+  LogCursor cursor = range->start;
+  take_intact_entries(copy_unsynced_bytes(file), cursor);
+  return cursor.offset == range->end_offset ? std::optional{cursor.get_position()} : std::nullopt;
 }
 
 std::array<Bytes, 2> Marker::get_parts(std::uint64_t offset, std::uint64_t end_offset) const {
   const Bytes ring = get_ring(offset);
   const std::size_t first_size = std::min(end_offset - offset, ring.size() - kMaxEntrySize);
-  return {ring.first(first_size), Bytes{ring_, end_offset - offset - first_size}};
+  return {ring.first(first_size),
+          get_ring(offset + first_size).first(end_offset - offset - first_size)};
 }
 
 }  // namespace kestrel::replication

@@ -123,6 +123,14 @@ class Replica {
   void stop_on_failure(Error error);
   /// Leaves the group while the state machine's own files refuse writes, like a failing log.
   void set_write_error(std::optional<Error> error) { application_error_ = std::move(error); }
+  /// Applies nothing while the state machine's own files are too far behind. A leader then soon
+  /// refuses proposals, and resigns unless its backups have paused too.
+  void set_apply_paused(bool is_paused) {
+    if (is_paused != apply_pause_time_.has_value()) [[unlikely]] {
+      apply_pause_time_ = is_paused ? std::optional{group_.active_time} : std::nullopt;
+      timer_time_ = {};
+    }
+  }
 
   /// Makes the group sync every applied entry at once. Returns the applied index, which
   /// get_synced_index then reaches. Commits do not wait for it.
@@ -174,6 +182,7 @@ class Replica {
   std::optional<Error> application_error_;
   std::optional<Error> startup_error_;  // Of a write, which is repeated.
   MonotonicTime timer_time_;            // When run_timers is due.
+  std::optional<Duration> apply_pause_time_;
   bool needs_poll_ = false;
   bool has_deferred_work_ = false;
   bool has_new_proposals_ = false;

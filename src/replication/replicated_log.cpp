@@ -9,10 +9,9 @@
 namespace kestrel::replication {
 namespace {
 
-/// The ring must outlast the disk's longest sync at the peak rate.
-std::size_t compute_ring_capacity(const ReplicationConfig& config) {
-  return std::clamp<std::size_t>(std::bit_floor(config.segment_bytes / 2), 4 * kMaxEntrySize,
-                                 256 << 20);
+std::size_t compute_extent_size(const ReplicationConfig& config) {
+  return std::clamp<std::size_t>(std::bit_floor(config.segment_bytes / 8), Marker::kMinExtentSize,
+                                 Marker::kMaxExtentSize);
 }
 
 }  // namespace
@@ -22,7 +21,7 @@ Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint, std::uint64_t fa
   if (checkpoint != nullptr) {
     set_base(*checkpoint);
   }
-  KESTREL_RETURN_IF_ERROR(marker_.open(compute_ring_capacity(group_.config)));
+  KESTREL_RETURN_IF_ERROR(marker_.open(compute_extent_size(group_.config)));
   const Result<> result = run_pending_scan();
   return has_import_write_failed_ ? Result<>{} : result;
 }
@@ -56,7 +55,7 @@ void ReplicatedLog::poll() {
     store_.move_marker(std::exchange(foreign_marker_, nullptr));
   }
   tail_age_.observe_tail(get_last_position(), group_.now.monotonic);
-  store_.poll(get_urgent_sync_index());
+  store_.poll(get_urgent_sync_index(), state_.is_voter());
 }
 
 Result<> ReplicatedLog::finish_recovery() {

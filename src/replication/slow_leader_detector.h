@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "replication/messages.h"
@@ -20,7 +21,7 @@ class SlowLeaderDetector {
     LinkSample backup_link;
   };
 
-  explicit SlowLeaderDetector(Duration now) : link_{now}, disk_{now} {}
+  explicit SlowLeaderDetector(Duration now) : link_{now}, disk_{now}, backup_sync_time_{now} {}
 
   void poll(Duration now, const Progress& progress) {
     const Duration link_tolerance =
@@ -28,7 +29,14 @@ class SlowLeaderDetector {
     link_.poll(now, progress.last_index, progress.delivered_index, link_tolerance);
     disk_.poll(now, progress.backups_synced_index, progress.synced_index, kDiskTolerance);
     // An election waits for the backups' disks, while no order waits for the leader's.
-    disk_.on_time = progress.can_backups_sync_a_view ? disk_.on_time : now;
+    // After a stall that all share, the backlogs drain at different speeds for about as long again.
+    if (progress.can_backups_sync_a_view) {
+      backup_sync_time_ = now;
+    } else {
+      grace_end_time_ =
+          std::max(grace_end_time_, now + std::min(now - backup_sync_time_, kMaxGraceTime));
+    }
+    disk_.on_time = now <= grace_end_time_ ? now : disk_.on_time;
     if (link_.on_time == now) {
       on_time_bytes_ = progress.appended_bytes;
     }
@@ -60,6 +68,7 @@ class SlowLeaderDetector {
   static constexpr Duration kDiskTolerance = 150ms;
   static constexpr Duration kSuspicionTime = 100ms;
   static constexpr Duration kSlowTime = 1s;
+  static constexpr Duration kMaxGraceTime = 30s;
 
   /// Measures, one sample at a time, how long one index takes to reach another.
   struct Follower {
@@ -78,6 +87,8 @@ class SlowLeaderDetector {
 
   Follower link_;
   Follower disk_;
+  Duration backup_sync_time_;  // When the backups could last sync a view.
+  Duration grace_end_time_{};
   std::uint64_t on_time_bytes_ = 0;
   bool is_backup_link_faster_ = false;
 };

@@ -39,14 +39,14 @@ void SpareBuffer::collect_buffer() {
 
 void SpareBuffer::prepare_buffer(ByteBuffer buffer, std::size_t size) {
   pending_buffer_ = std::make_shared<ByteBuffer>(std::move(buffer));
-  preparation_ =
-      disk_.run_task([buffer = pending_buffer_, size] { buffer->resize(size); }, DiskQueue::kBulk);
+  preparation_ = disk_.run_task([buffer = pending_buffer_, size] { buffer->resize(size); },
+                                DiskQueue::kMemory);
 }
 
 void SpareBuffer::release_buffer(ByteBuffer buffer) {
   if (buffer.capacity() > 0) {
     disk_.run_task([buffer = std::move(buffer)]() mutable { buffer = ByteBuffer{}; },
-                   DiskQueue::kBulk);
+                   DiskQueue::kMemory);
   }
 }
 

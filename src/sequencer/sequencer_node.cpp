@@ -72,6 +72,7 @@ void SequencerNode::report_errors() {
                      engine_count, config_.engine_count)});
   }
   replica.set_write_error(stream_server_->get_write_error());
+  replica.set_apply_paused(stream_server_->is_memory_full());
 }
 
 void SequencerNode::on_stop() {

@@ -16,11 +16,13 @@ namespace kestrel {
 enum class DiskQueue : std::uint8_t {
   kUrgent,   // A replica's view.
   kSync,     // Writes of the replicated log.
-  kBulk,     // Checkpoints, their buffers, and removals.
-  kRead,     // Reads of old data.
+  kBulk,     // Checkpoints and removals.
+  kRead,     // Reads of the trade journal.
   kJournal,  // Writes of the trade journal.
+  kLogRead,  // Reads of the replicated log.
+  kMemory,   // Allocations and page faults. They never wait for the disk.
 };
-inline constexpr std::size_t kDiskQueueCount = 5;
+inline constexpr std::size_t kDiskQueueCount = 7;
 
 /// Identifies a task. The default value counts as complete.
 struct DiskOperation {
@@ -31,6 +33,7 @@ struct DiskOperation {
 /// Marks a file that is being written. Opening a disk removes such files.
 inline constexpr const char* kTemporarySuffix = ".partial";
 inline constexpr std::size_t kMarkerHeaderSize = 4096;
+inline constexpr std::size_t kMaxMarkerSize = 3ULL << 30;
 
 /// Shared memory that survives a process crash, and no power loss.
 class MarkerMapping {
@@ -40,6 +43,9 @@ class MarkerMapping {
   /// The first kMarkerHeaderSize bytes are zero at first, except those from 8 to 63, which are
   /// reserved. No access takes a page fault.
   [[nodiscard]] virtual MutableBytes get_bytes() = 0;
+  /// Extends or truncates the file to `size` bytes, at most kMaxMarkerSize. The other bytes keep
+  /// their addresses, and another thread may use them meanwhile. Blocks.
+  [[nodiscard]] virtual Result<> resize(std::size_t size) = 0;
   /// Returns whether the file was removed, so that the next process would not find it. Blocks.
   [[nodiscard]] virtual bool is_unlinked() = 0;
 };
@@ -98,8 +104,9 @@ class Disk : public DiskReader {
   [[nodiscard]] virtual Result<MarkerPointer> map_marker(std::size_t min_size) = 0;
 
   // Only the event loop calls the rest.
-  /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead and kJournal it
-  /// starts at once. On the others it starts within 40 ms, and costs the caller no system call.
+  /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead, kLogRead and
+  /// kJournal it starts at once. On the others it starts within 40 ms, and costs the caller no
+  /// system call.
   virtual DiskOperation run_task(std::function<void()> task, DiskQueue queue) = 0;
   /// Starts the tasks of `queue` at once.
   virtual void wake_queue(DiskQueue queue) = 0;

@@ -107,7 +107,7 @@ class PosixDisk final : public PosixReader<Disk> {
 
   DiskOperation run_task(std::function<void()> task, DiskQueue queue) override {
     const DiskOperation operation{queue, queues_[to_underlying(queue)].push_task(std::move(task))};
-    if (queue == DiskQueue::kRead || queue == DiskQueue::kJournal) {
+    if (queue == DiskQueue::kRead || queue == DiskQueue::kLogRead || queue == DiskQueue::kJournal) {
       wake_queue(queue);
     }
     return operation;
@@ -148,9 +148,10 @@ class PosixDisk final : public PosixReader<Disk> {
 
   FileDescriptor directory_;  // Holds the lock.
   fs::path marker_path_;
-  std::array<TaskQueue, kDiskQueueCount> queues_{TaskQueue{"disk-urgent"}, TaskQueue{"disk-sync"},
-                                                 TaskQueue{"disk-bulk"}, TaskQueue{"disk-read"},
-                                                 TaskQueue{"disk-journal"}};
+  std::array<TaskQueue, kDiskQueueCount> queues_{
+      TaskQueue{"disk-urgent"}, TaskQueue{"disk-sync"},    TaskQueue{"disk-bulk"},
+      TaskQueue{"disk-read"},   TaskQueue{"disk-journal"}, TaskQueue{"disk-log-read"},
+      TaskQueue{"disk-memory"}};
   std::jthread tick_thread_{[this](const std::stop_token& stop_token) { run_ticks(stop_token); }};
 };
 

@@ -9,6 +9,7 @@
 
 #include "core/directory.h"
 #include "core/file_descriptor.h"
+#include "storage/disk_stall.h"
 
 namespace kestrel {
 namespace {
@@ -33,6 +34,7 @@ class PosixOpenFile final : public File {
   }
 
   Result<> write(std::uint64_t offset, Bytes bytes) override {
+    wait_for_injected_stall();
     while (!bytes.empty()) {
       const ssize_t size =
           TEMP_FAILURE_RETRY(::pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
@@ -48,6 +50,7 @@ class PosixOpenFile final : public File {
   }
 
   Result<> sync() override {
+    wait_for_injected_stall();
     if (is_name_durable_) {
       return check_status(::fdatasync(descriptor_.get()), "sync");
     }

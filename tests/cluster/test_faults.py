@@ -57,6 +57,16 @@ def test_faults_with_clients_on_rings_keep_the_promises(tmp_path, fault_name):
     assert sum_metric(report, "tcp_reads_total") == 0
 
 
+def test_disk_stall_refuses_nothing_and_causes_no_election():
+    """Without growth, these sizes hold 0.5 MiB of log and 16,000 events."""
+    report = run_bench("--rate", 10_000, "--duration", 1, "--warmup", 0.5, "--fault", "disk-stall",
+                       "--set", "replication.segment_bytes=1048576",
+                       "--set", "stream.retention_event_count=1000")
+    assert report["unavailable_count"] == 0
+    assert report["view_change_count"] == 0
+    assert sum_metric(report, "replication_append_stalls_total") == 0
+
+
 def test_recovery_time_includes_detection():
     report = run_bench(*SHORT_LOAD, "--fault", "engine-pause",
                        "--set", "replication.leader_timeout=1s")

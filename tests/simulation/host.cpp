@@ -135,6 +135,8 @@ void Host::run_step() {
 }
 
 void Host::schedule_disk_completion() {
+  while (is_disk_stalled_ && disk_.complete_next_operation(DiskQueue::kMemory)) {
+  }
   if (is_disk_busy_ || is_disk_stalled_ || disk_.get_pending_count() == 0) {
     return;
   }

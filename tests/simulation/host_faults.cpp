@@ -77,6 +77,18 @@ class HostFaults {
     return [&host] { host.set_disk_stalled(false); };
   }
 
+  Repair stall_group_disks(Host& host) {
+    std::vector<Repair> repairs;
+    for (Host* member : cluster_.list_group(host)) {
+      repairs.push_back(stall_disk(*member));
+    }
+    return [repairs] {
+      for (const Repair& repair : repairs) {
+        repair();
+      }
+    };
+  }
+
   Repair fill_disk(Host& host) { return fail_disk(host, &MemoryDisk::set_full); }
 
   Repair fail_syncs(Host& host) {
@@ -332,6 +344,7 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("cluster_crash", &HostFaults::kill_cluster),
           make_fault("clock_step", &HostFaults::step_clocks),
           make_fault("disk_stall", &HostFaults::stall_disk),
+          make_fault("group_disk_stall", &HostFaults::stall_group_disks),
           make_fault("disk_full", &HostFaults::fill_disk),
           make_fault("sync_failure", &HostFaults::fail_syncs),
           make_fault("power_loss", &HostFaults::cut_host_power),

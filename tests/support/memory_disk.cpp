@@ -1,5 +1,7 @@
 #include "support/memory_disk.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <set>
@@ -185,16 +187,32 @@ class MemoryDisk::OpenFile final : public File {
 
 class MemoryDisk::Marker final : public MarkerMapping {
  public:
-  explicit Marker(std::size_t size)
-      : memory_{static_cast<std::byte*>(std::calloc(size, 1)), &std::free}, size_{size} {}
+  Marker()
+      : address_{::mmap(nullptr, kMaxMarkerSize, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)} {
+    KESTREL_ASSERT(address_ != MAP_FAILED, "cannot reserve {} bytes", kMaxMarkerSize);
+  }
+  Marker(const Marker&) = delete;
+  Marker& operator=(const Marker&) = delete;
+  ~Marker() override { ::munmap(address_, kMaxMarkerSize); }
 
-  MutableBytes get_bytes() override { return {memory_.get(), size_}; }
+  MutableBytes get_bytes() override { return {static_cast<std::byte*>(address_), size_}; }
+  Result<> resize(std::size_t size) override {
+    if (size > max_size) {
+      return make_error("no memory for a marker of {} bytes", size);
+    }
+    std::ranges::fill(get_bytes().subspan(std::min(size, size_)), std::byte{});
+    size_ = size;
+    return {};
+  }
   bool is_unlinked() override { return is_unlinked_; }
   void unlink() { is_unlinked_ = true; }
 
+  std::size_t max_size = kMaxMarkerSize;
+
  private:
-  std::unique_ptr<std::byte, void (*)(void*)> memory_;
-  std::size_t size_;
+  void* address_;
+  std::size_t size_ = 0;
   bool is_unlinked_ = false;
 };
 
@@ -414,14 +432,12 @@ void MemoryDisk::wait_for(DiskOperation operation) {
 }
 
 Result<MarkerPointer> MemoryDisk::map_marker(std::size_t min_size) {
-  const Bytes content = marker_ ? marker_->get_bytes() : Bytes{};
-  if (content.size() < min_size) {
-    auto marker = std::make_shared<Marker>(min_size);
-    std::ranges::copy(content, marker->get_bytes().begin());
-    marker_ = std::move(marker);
-  }
+  marker_ = marker_ ? marker_ : std::make_shared<Marker>();
+  KESTREL_RETURN_IF_ERROR(marker_->resize(std::max(marker_->get_bytes().size(), min_size)));
   return marker_;
 }
+
+void MemoryDisk::limit_marker_size(std::size_t max_size) { marker_->max_size = max_size; }
 
 void MemoryDisk::erase_marker() {
   if (marker_) {

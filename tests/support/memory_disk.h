@@ -48,6 +48,8 @@ class MemoryDisk final : public Disk {
   void erase_files() { restore_image({}); }
   /// A process that has it mapped finds it unlinked.
   void erase_marker();
+  /// The existing marker cannot grow beyond `max_size`.
+  void limit_marker_size(std::size_t max_size);
 
   /// Flips one bit of the byte at `offset`.
   void corrupt_file(const std::string& name, std::size_t offset);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFaultDuration = 2s;
 constexpr Duration kRestartDelay = 1s;
+constexpr Duration kDiskStallDuration = 10s;
 constexpr Duration kSnapshotAge = 400ms;
 
 FaultRule make_stream_loss_rule() { return {.kinds = {MessageKind::kStream}, .drop = 0.01}; }
@@ -181,6 +182,26 @@ void partition_one_way(FaultContext& context) {
   isolate_leader(context, blocks_input, !blocks_input);
 }
 
+void stall_all_disks(FaultContext& context) {
+  NodeIds node_ids;
+  for (const Role role : {Role::kEngine, Role::kSequencer, Role::kAccountService}) {
+    std::ranges::copy(context.list_nodes(role), std::back_inserter(node_ids));
+  }
+  const auto read_unsynced_bytes = [&] {
+    return context.sum_metric(node_ids, "replication_unsynced_bytes");
+  };
+  context.stall_disks(node_ids, kDiskStallDuration);
+  sleep_unless_interrupted(kDiskStallDuration / 2);
+  // Read while nothing can sync, so that the next sync confirms both the stall and its end.
+  const std::uint64_t stalled_bytes = read_unsynced_bytes();
+  sleep_unless_interrupted(kDiskStallDuration / 2);
+  context.confirm_condition(
+      fmt::format("the logs had {} unsynced bytes after {} s, and then fewer than half as many",
+                  stalled_bytes, kDiskStallDuration / 2s),
+      [&] { return read_unsynced_bytes() < stalled_bytes / 2; });
+}
+
+constexpr unsigned kDiskResources = kEngineResource | kSequencerResource | kAccountServiceResource;
 constexpr unsigned kSnapshotResources = kNetworkResource | kAccountServiceResource;
 constexpr unsigned kPartitionResources = kNetworkResource | kEngineResource | kSequencerResource;
 
@@ -203,6 +224,7 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"partition", kPartitionResources, partition_both_ways},
     {"partition-one-way", kPartitionResources, partition_one_way},
     {"cluster-crash", kAllResources, crash_cluster},
+    {"disk-stall", kDiskResources, stall_all_disks},
     {"cpu-contention", kAllResources, [](FaultContext& context) { context.contend_for_cpus(); }},
 });
 
@@ -210,6 +232,6 @@ constexpr auto kFaults = std::to_array<Fault>({
 
 std::span<const Fault> list_faults() { return kFaults; }
 
-std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 1); }
+std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 2); }
 
 }  // namespace kestrel::bench

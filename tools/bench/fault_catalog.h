@@ -27,7 +27,7 @@ struct Fault {
 };
 
 [[nodiscard]] std::span<const Fault> list_faults();
-/// Omits the faults that affect other programs on the host.
+/// Omits the faults that take 10 s or more.
 [[nodiscard]] std::span<const Fault> list_random_faults();
 
 }  // namespace kestrel::bench

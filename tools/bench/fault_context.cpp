@@ -8,6 +8,7 @@
 
 #include "bench/cluster_monitor.h"
 #include "bench/gap_check.h"
+#include "cluster/storage_routes.h"
 #include "io/http_client.h"
 
 namespace kestrel::bench {
@@ -126,6 +127,13 @@ void FaultContext::set_rules(const NodeIds& node_ids, const std::vector<FaultRul
     if (!disabled_nodes_.node_ids.contains(node_id)) {
       check_result(put_fault_rules(cluster_.get_deployment(), node_id, seeded_rules));
     }
+  }
+}
+
+void FaultContext::stall_disks(const NodeIds& node_ids, Duration duration) {
+  const Deployment& deployment = cluster_.get_deployment();
+  for (const NodeId node_id : node_ids) {
+    check_result(request_disk_stall(deployment, *deployment.find_node(node_id), duration));
   }
 }
 

@@ -39,6 +39,8 @@ class FaultContext {
   void pause_nodes(const NodeIds& node_ids);
   void resume_nodes(const NodeIds& node_ids);
   void set_rules(const NodeIds& node_ids, const std::vector<FaultRule>& rules);
+  /// Blocks the writes and syncs of `node_ids` until `duration` from now.
+  void stall_disks(const NodeIds& node_ids, Duration duration);
   /// Makes every `stride`th session log in at another gateway, and waits for the logins.
   void move_sessions(std::size_t stride);
 

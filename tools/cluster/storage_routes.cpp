@@ -7,6 +7,7 @@
 #include "engine/engine_node.h"
 #include "io/http_client.h"
 #include "sequencer/sequencer_node.h"
+#include "storage/disk_stall.h"
 
 namespace kestrel {
 namespace {
@@ -19,6 +20,8 @@ constexpr const char* kPositionPath = "/internal/v1/log-position";
 constexpr const char* kJournalRepairPath = "/internal/v1/journal-repair";
 constexpr const char* kLogRepairPath = "/internal/v1/log-repair";
 constexpr const char* kDeliveryPath = "/internal/v1/trade-delivery";
+constexpr const char* kDiskStallPath = "/internal/v1/disk-stall";
+constexpr std::uint64_t kMaxDiskStallMilliseconds = 600'000;
 constexpr Duration kRequestTimeout = 10s;
 constexpr WorkerPool kPositionPool{1};
 
@@ -26,16 +29,16 @@ std::string get_directory_name(const NodeConfig& node) {
   return (node.data_directory / "").lexically_normal().parent_path().filename();
 }
 
-/// The body is a positive number, which `start_repair` gets on the event loop.
-void add_repair_route(NodeRuntime& runtime, const char* path,
-                      const std::function<void(std::uint64_t)>& start_repair) {
+/// The body is a positive number, which `on_number` gets on the event loop.
+void add_number_route(NodeRuntime& runtime, const char* path,
+                      const std::function<void(std::uint64_t)>& on_number) {
   constexpr std::size_t kMaxDigitCount = 20;
-  const auto serve_request = [&runtime, start_repair](const ReceivedRequest& request) {
+  const auto serve_request = [&runtime, on_number](const ReceivedRequest& request) {
     const auto number = admin::parse_unsigned(request.body);
     if (!number || *number == 0) {
       return make_error_response(400, "the body is not a positive number");
     }
-    runtime.get_event_loop().execute_task([&] { start_repair(*number); });
+    runtime.get_event_loop().execute_task([&] { on_number(*number); });
     return HttpResponse{};
   };
   runtime.get_http_router().add_route(
@@ -43,7 +46,7 @@ void add_repair_route(NodeRuntime& runtime, const char* path,
       {.handler = serve_request, .pool = &kPositionPool, .max_body_bytes = kMaxDigitCount});
 }
 
-Result<> send_repair_request(const Deployment& deployment, const NodeConfig& node, const char* path,
+Result<> send_number_request(const Deployment& deployment, const NodeConfig& node, const char* path,
                              std::uint64_t number) {
   return send_node_request(deployment, node, {"POST", path, std::to_string(number)},
                            kRequestTimeout)
@@ -77,6 +80,19 @@ Result<bool> fetch_has_configured_directory(const Deployment& deployment, const 
       .map([&](const std::string& name) { return name == get_directory_name(node); });
 }
 
+void add_disk_stall_route(NodeRuntime& runtime) {
+  if (runtime.get_deployment().fault_injection) {
+    add_number_route(runtime, kDiskStallPath, [](std::uint64_t milliseconds) {
+      inject_disk_stall(std::min(milliseconds, kMaxDiskStallMilliseconds) * 1ms);
+    });
+  }
+}
+
+Result<> request_disk_stall(const Deployment& deployment, const NodeConfig& node,
+                            Duration duration) {
+  return send_number_request(deployment, node, kDiskStallPath, duration / 1ms);
+}
+
 void add_log_position_route(NodeRuntime& runtime, const Replica& replica) {
   const auto get_position = [&runtime, &replica](const ReceivedRequest&) {
     std::optional<LogPosition> position;
@@ -98,20 +114,20 @@ Result<LogPosition> fetch_intact_position(const Deployment& deployment, const No
 }
 
 void add_repair_routes(NodeRuntime& runtime, SequencerNode& node) {
-  add_repair_route(runtime, kJournalRepairPath,
+  add_number_route(runtime, kJournalRepairPath,
                    [&node](std::uint64_t number) { node.on_journal_read_error(Sequence{number}); });
-  add_repair_route(runtime, kLogRepairPath,
+  add_number_route(runtime, kLogRepairPath,
                    [&node](std::uint64_t index) { node.on_log_read_error(index); });
 }
 
 Result<> request_journal_repair(const Deployment& deployment, const NodeConfig& node,
                                 Sequence sequence) {
-  return send_repair_request(deployment, node, kJournalRepairPath, to_underlying(sequence));
+  return send_number_request(deployment, node, kJournalRepairPath, to_underlying(sequence));
 }
 
 Result<> request_log_repair(const Deployment& deployment, const NodeConfig& node,
                             std::uint64_t index) {
-  return send_repair_request(deployment, node, kLogRepairPath, index);
+  return send_number_request(deployment, node, kLogRepairPath, index);
 }
 
 void add_delivery_route(NodeRuntime& runtime, EngineNode& node) {

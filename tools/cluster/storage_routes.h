@@ -19,6 +19,11 @@ void add_data_directory_route(NodeRuntime& runtime);
 [[nodiscard]] Result<bool> fetch_has_configured_directory(const Deployment& deployment,
                                                           const NodeConfig& node);
 
+void add_disk_stall_route(NodeRuntime& runtime);
+/// A fault: blocks the writes and syncs of `node` for `duration`. Needs `fault_injection`.
+[[nodiscard]] Result<> request_disk_stall(const Deployment& deployment, const NodeConfig& node,
+                                          Duration duration);
+
 /// `replica` must outlive NodeRuntime::run.
 void add_log_position_route(NodeRuntime& runtime, const Replica& replica);
 /// Returns the end of the replica's log at some time during the call. Fails unless that log has

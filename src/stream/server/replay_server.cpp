@@ -126,7 +126,7 @@ void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header,
     return refuse_range(destination, header);
   }
   const Sequence journal_end =
-      std::min(store_.get_recent_range().after, catalog_.get_generation_end(first));
+      std::min(store_.get_memory_start(), catalog_.get_generation_end(first));
   const auto selection = std::make_shared<RangeSelection>(
       SequenceRange{header.range.after, std::min(header.range.last, journal_end)}, filter);
   const auto send_reply = [=, this] {
@@ -234,9 +234,6 @@ bool ReplayServer::is_retained(Sequence sequence) const {
 }
 
 void ReplayServer::refuse_range(NodeId destination, RangeHeader header) {
-  if (store_.is_held_for_sync(header.range.after + 1)) {
-    return;  // A peer would take two refusals for a loss.
-  }
   header.status = get_refusal_status(header.range.after + 1);
   header.range.last = find_final_refusal_end(header.range.after + 1).value_or(header.range.last);
   send_range(destination, MessageKind::kRetransmitReply, header, {});

@@ -56,6 +56,8 @@ class StreamServer {
 
   [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
   [[nodiscard]] bool is_backfilling() const { return store_.is_backfilling(); }
+  /// See TradeStore::is_memory_full.
+  [[nodiscard]] bool is_memory_full() const { return store_.is_memory_full(); }
   /// The replica must apply nothing while either error is set. A divergence is permanent.
   [[nodiscard]] const std::optional<Error>& get_divergence() const {
     return store_.get_divergence();

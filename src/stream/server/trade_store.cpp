@@ -35,13 +35,12 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
           kRetentionMultiple * context.config.stream.retention_event_count, kBlockEventCount)},
       batch_size_{std::min(kMaxBatchSize, std::bit_floor(capacity_ / 4))},
       recent_events_{capacity_},
+      held_events_{disk, std::min(kPrefaultStepCount, capacity_)},
       replay_reader_{open_reader(disk, context.genesis.generation)},
       replay_end_{replay_reader_->get_last_sequence()},
       catalog_{context, disk, replay_end_ + 1},
       builder_{context, disk, DiskQueue::kJournal, catalog_},
       backfill_sequence_{replay_end_},
-      stall_count_{context.metrics.add_counter("trade_journal_stalls_total",
-                                               "Times that the replica waited for the journal")},
       sequence_gauge_{
           context.metrics.add_gauge("stream_last_sequence", "The newest committed event")},
       lag_gauge_{context.metrics.add_gauge("trade_journal_lag_events",
@@ -167,67 +166,46 @@ void TradeStore::prefault_memory() {
   const std::size_t target_count = std::min(capacity_, 2 * size + kPrefaultStepCount);
   if (prefaulted_count_ < target_count && capacity_ > kPrefaultStepCount) {
     disk_.run_task(recent_events_.make_prefault_task(prefaulted_count_, kPrefaultStepCount),
-                   DiskQueue::kBulk);
+                   DiskQueue::kMemory);
     prefaulted_count_ += kPrefaultStepCount;
   }
 }
 
-/// An event stays in memory until it is written. A slow disk therefore blocks the replica, which is
-/// back-pressure.
 void TradeStore::write_batch() {
   prefault_memory();
   builder_.complete_tasks();
   write_recent_events(kMaxPendingBatchCount);
-  const auto is_full = [&] {
-    return last_sequence_ + batch_size_ > builder_.get_written_sequence() + capacity_ &&
-           builder_.get_submitted_sequence() >= get_memory_start();
-  };
-  while (is_full() && builder_.wait_for_task()) {
-    stall_count_.add();
-    write_recent_events(kMaxPendingBatchCount);
-  }
   hold_unsynced_events();
 }
 
-/// Copies the unsynced events that the next batch overwrites, because a failed write or sync needs
-/// them again, and every replica's disk may fail at once. A write error suspends the replica within
-/// a poll, which bounds their number.
+/// Copies the unsynced events that the next batch overwrites. A stalled disk has not written them,
+/// a failed write or sync needs them again, and every replica's disk may stall or fail at once.
 void TradeStore::hold_unsynced_events() {
-  release_synced_events();
+  held_events_.release_through(builder_.get_synced_sequence());
   if (!get_write_error() && builder_.get_submitted_sequence() < get_memory_start()) {
     held_events_.clear();  // The journal is being filled from the peers.
     return;
   }
   Sequence after = std::max(builder_.get_synced_sequence(), get_recent_range().after);
-  after = held_events_.empty() ? after : held_events_.back().sequence;
+  after = held_events_.get_range().is_empty() ? after : held_events_.get_range().last;
+  held_events_.prepare_blocks(after + capacity_ / 2 < last_sequence_);
   while (after + capacity_ < last_sequence_ + batch_size_) {
     EventSpan remainder = recent_events_.find_events(after + 1);
     const EventSpan events = consume_prefix(remainder, batch_size_);
-    held_events_.insert(held_events_.end(), events.begin(), events.end());
+    held_events_.append_events(events);
     after = events.back().sequence;
   }
 }
 
-void TradeStore::release_synced_events() {
-  const EventSpan unsynced_events = get_events_after(held_events_, builder_.get_synced_sequence());
-  held_events_.erase(held_events_.begin(), held_events_.end() - std::ssize(unsynced_events));
-}
-
-EventSpan TradeStore::find_held_events(Sequence first) const {
-  const EventSpan events = get_events_after(held_events_, first - 1);
-  return !events.empty() && events.front().sequence == first ? events : EventSpan{};
-}
-
 Sequence TradeStore::get_memory_start() const {
-  const Sequence after = get_recent_range().after;
-  return held_events_.empty() ? after : std::min(after, held_events_.front().sequence - 1);
+  const SequenceRange held_range = held_events_.get_range();
+  return held_range.is_empty() ? get_recent_range().after
+                               : std::min(get_recent_range().after, held_range.after);
 }
 
 void TradeStore::write_recent_events(std::size_t max_task_count) {
   while (!builder_.is_copying() && builder_.get_task_count() < max_task_count && !divergence_) {
-    const Sequence first = builder_.get_submitted_sequence() + 1;
-    EventSpan events = first > get_recent_range().after ? recent_events_.find_events(first)
-                                                        : find_held_events(first);
+    EventSpan events = find_recent_events(builder_.get_submitted_sequence() + 1);
     if (events.empty()) {
       return;
     }
@@ -289,7 +267,7 @@ void TradeStore::maintain_journal() {
     sync_sequence_ = builder_.get_submitted_sequence();
     builder_.request_sync();
   }
-  release_synced_events();
+  held_events_.release_through(synced_sequence);
   catalog_.retry_failed_save();
   if (retention_bytes_ > 0) {
     catalog_.trim_files(trim_limit_, retention_bytes_);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
+#include "stream/server/held_events.h"
 #include "stream/server/journal_builder.h"
 
 namespace kestrel {
@@ -17,6 +17,8 @@ class TradeStore {
   /// Memory holds this many times a gateway's retention: 3.2 s at the opening rate by default. A
   /// login with a stale snapshot, or a subscriber after a pause, then reads no file.
   static constexpr std::size_t kRetentionMultiple = 16;
+  /// While the disk stalls, memory holds this many times as much in addition: 25 s in all.
+  static constexpr std::size_t kHeldMultiple = 7;
 
   /// Opens the journal. Blocks for the time that reading one file takes.
   TradeStore(const NodeContext& context, Disk& disk);
@@ -82,33 +84,33 @@ class TradeStore {
   [[nodiscard]] const std::optional<Error>& get_write_error() const {
     return builder_.get_error() ? builder_.get_error() : write_error_;
   }
+  /// Returns true while the unsynced events are at their limit. The replica must then apply
+  /// nothing.
+  [[nodiscard]] bool is_memory_full() const {
+    return held_events_.get_range().get_count() >= kHeldMultiple * capacity_;
+  }
   /// Describes the first replayed event that differs from the journal's.
   [[nodiscard]] const std::optional<Error>& get_divergence() const { return divergence_; }
   [[nodiscard]] JournalCatalog& get_catalog() { return catalog_; }
 
   /// Returns the events in memory from `first`, valid until the next append. It can be a prefix.
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
-    return recent_events_.find_events(first);
-  }
-  /// Returns true if the event may have left the recent range although it is not synced yet.
-  [[nodiscard]] bool is_held_for_sync(Sequence sequence) const {
-    return !find_held_events(sequence).empty();
+    const EventSpan events = recent_events_.find_events(first);
+    return events.empty() ? held_events_.find_events(first) : events;
   }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
-  /// Returns the sequences in memory.
+  /// Returns the sequences in the ring.
   [[nodiscard]] SequenceRange get_recent_range() const {
     return {last_sequence_ - recent_events_.get_size(), last_sequence_};
   }
+  /// Returns the sequence before the oldest event in memory.
+  [[nodiscard]] Sequence get_memory_start() const;
 
  private:
   void compare_event(const StreamEvent& event);
   void prefault_memory();
   void write_batch();
   void hold_unsynced_events();
-  void release_synced_events();
-  [[nodiscard]] EventSpan find_held_events(Sequence first) const;
-  /// Returns the sequence before the oldest event in memory.
-  [[nodiscard]] Sequence get_memory_start() const;
   void write_recent_events(std::size_t max_task_count);
   [[nodiscard]] Sequence get_fill_target() const;
   void start_live_file(Sequence sequence);
@@ -122,8 +124,7 @@ class TradeStore {
   std::size_t capacity_;
   std::size_t batch_size_;  // A power of two.
   EventRing recent_events_;
-  std::vector<StreamEvent>
-      held_events_;  // Consecutive, and adjacent to or within the recent range.
+  HeldEvents held_events_;  // The unsynced events that precede or start the ring.
   std::size_t prefaulted_count_ = 0;
   std::optional<TradeJournalReader> replay_reader_;
   Sequence replay_end_;  // The journal's end at the start.
@@ -139,7 +140,6 @@ class TradeStore {
   bool is_filling_ = false;
   MonotonicTime write_time_;
   MonotonicTime maintenance_time_;
-  Metric& stall_count_;
   Metric& sequence_gauge_;
   Metric& lag_gauge_;
   Metric& size_gauge_;

@@ -92,10 +92,7 @@ TEST_F(DiskFaultTest, RemovedMarkersAreRecreatedWhileTheDiskFailsOrHangsOrTheRep
   for (Host& host : hosts) {
     host.disk.erase_marker();
   }
-  run_for(300ms);
-  while (hosts[1].disk.complete_next_operation(DiskQueue::kRead)) {
-  }
-  run_for(300ms);
+  run_for(600ms);
   kill_all_replicas();
   hosts[0].disk.set_sync_failure(false);
   hosts[1].is_disk_stalled = false;
@@ -115,7 +112,7 @@ TEST_F(DiskFaultTest, RemovedMarkerIsRecreatedDuringAStartOnAFailingDisk) {
 }
 
 TEST_F(DiskFaultTest, EventLoopDoesNotAllocateARemovedMarker) {
-  hosts[0].is_disk_stalled = true;
+  hosts[0].disk_completion_probability = 0;
   hosts[0].disk.erase_marker();
   run_for(300ms);
   EXPECT_EQ(hosts[0].disk.map_marker(1).value()->get_bytes().size(), 1);

@@ -195,8 +195,9 @@ TEST_F(FailoverTest, TimeoutBacksOffWhenEveryLeaderKeepsStalling) {
 }
 
 TEST_F(FailoverTest, LeaderWithAStalledDiskResigns) {
-  hosts[0].is_disk_stalled = true;
-  run_for(2s);
+  hosts[0].disk_completion_probability = 0;  // The ring cannot grow either.
+  proposal_probability = 0.95;
+  run_for(900ms);  // A handover for a slow disk takes longer.
   EXPECT_GT(get_total("refused_proposals"), 0);
   EXPECT_TRUE(run_until_commit(10ms));
 }

@@ -35,6 +35,8 @@ class LogStoreModel {
     const std::uint64_t choice = random_() % 100;
     if (choice < 45) {
       append_command();
+    } else if (choice < 46 && random_() % 8 == 0) {
+      stall_disk();
     } else if (choice < 82) {
       poll_store();
     } else if (choice < 84) {
@@ -70,16 +72,13 @@ class LogStoreModel {
   }
 
  private:
-  static constexpr std::size_t kRingCapacity =
-      4 * kMaxEntrySize;  // The lowest that a replica uses.
-
   void close_store() {
     store_.reset();
     marker_.reset();
   }
 
   Result<LogStore::Recovery> scan_store() {
-    EXPECT_TRUE(marker_.emplace(disk_).open(kRingCapacity));
+    EXPECT_TRUE(marker_.emplace(disk_).open(Marker::kMinExtentSize));
     return store_.emplace(group_, disk_, *marker_).scan(checkpoint_, true, [](const LogCursor&) {});
   }
 
@@ -125,6 +124,15 @@ class LogStoreModel {
     }
   }
 
+  /// Makes the ring grow, unless a limit stops the appends first.
+  void stall_disk() {
+    for (std::uint64_t count = random_() % 40; count > 0; --count) {
+      append_entry(0, ByteBuffer(random_() % 60'000, static_cast<std::byte>(count)));
+      disk_.complete_next_operation(DiskQueue::kMemory);
+      store_->poll(0);
+    }
+  }
+
   /// The retry succeeds, but must write the unsynced entries again.
   void fail_next_sync() {
     disk_.set_sync_failure(true);
@@ -155,7 +163,7 @@ class LogStoreModel {
   }
 
   void reset_store() {
-    checkpoint_ = {.offset = kRingCapacity - random_() % 5000,  // The ring wraps soon.
+    checkpoint_ = {.offset = Marker::kMinExtentSize - random_() % 5000,  // An extent ends soon.
                    .index = checkpoint_.index + 1 + random_() % 100,
                    .context = make_next_context()};
     entries_.clear();

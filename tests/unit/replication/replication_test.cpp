@@ -94,10 +94,10 @@ TEST_F(ReplicationTest, LargeCheckpointIsSkippedUntilItsBufferIsPrepared) {
   ASSERT_TRUE(run_until_counted("replication_checkpoints_total"));
   const std::size_t initial_save_count = process.state_machine.save_count;
   process.state_machine.estimated_size = 2 << 20;
-  hosts[1].is_disk_stalled = true;
+  hosts[1].disk_completion_probability = 0;
   ASSERT_TRUE(run_until_counted("replication_skipped_checkpoints_total"));
   EXPECT_EQ(process.state_machine.save_count, initial_save_count);
-  hosts[1].is_disk_stalled = false;
+  hosts[1].disk_completion_probability = 0.6;
   EXPECT_TRUE(run_until_counted("replication_checkpoints_total"));
 }
 

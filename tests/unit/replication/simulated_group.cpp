@@ -103,6 +103,8 @@ void SimulatedGroup::run_step() {
            draw_chance(host.disk_completion_probability)) {
       host.disk.complete_random_operation();
     }
+    while (host.is_disk_stalled && host.disk.complete_next_operation(DiskQueue::kMemory)) {
+    }
     if (host.process && !host.is_paused) {
       run_process(index);
     }

@@ -194,6 +194,29 @@ TEST_F(TradeJournalTest, SyncedEventsSurvivePowerLossAndReplayDoublesNone) {
   EXPECT_EQ(read_journal(), events_);
 }
 
+TEST_F(TradeJournalTest, StalledDiskBlocksNoAppendAndItsEventsAreServedFromMemory) {
+  config_.stream.retention_event_count = 64;
+  start_nodes();
+  get_disk().set_manual_completion(true);
+  const DiskOperation next_write{DiskQueue::kJournal,
+                                 get_disk().get_last_operation(DiskQueue::kJournal).number + 1};
+  const std::size_t capacity = TradeStore::kRetentionMultiple * 64;
+  while (!servers_[kReplicaIndex]->is_memory_full()) {
+    ASSERT_LT(events_.size(), (TradeStore::kHeldMultiple + 2) * capacity);
+    commit_trades(kAccount, 50);
+    run_tick();
+  }
+  EXPECT_GT(events_.size(), TradeStore::kHeldMultiple * capacity);
+  EXPECT_FALSE(get_disk().is_complete(next_write));
+  expect_replica_serves_all_events_alone();
+  get_disk().set_manual_completion(false);
+  get_disk().complete_all_operations();
+  ASSERT_TRUE(run_until_synced());
+  run_for(200ms);
+  EXPECT_FALSE(servers_[kReplicaIndex]->is_memory_full());
+  expect_replica_serves_all_events_alone();
+}
+
 TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue) {
   genesis_.generation = 3;
   start_nodes();

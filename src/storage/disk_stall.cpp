@@ -1,0 +1,25 @@
+#include "storage/disk_stall.h"
+
+#include <atomic>
+#include <thread>
+
+namespace kestrel {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = 10ms;
+
+std::atomic<Clock::time_point> stall_end_time;
+
+}  // namespace
+
+void inject_disk_stall(Duration duration) { stall_end_time = Clock::now() + duration; }
+
+void wait_for_injected_stall() {
+  while (Clock::now() < stall_end_time.load()) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace kestrel
