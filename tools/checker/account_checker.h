@@ -25,6 +25,7 @@ struct Restatement {
   std::uint32_t day_number = 0;  // Of `next_order_id`; 0 if unknown.
   std::optional<Epoch> epoch;
   std::optional<Epoch> account_epoch;  // `epoch`, or else that of the account's kill.
+  bool has_live_cancels = false;       // They preceded the end marker.
   bool has_early_orders = false;       // The session sent an Enter before its end marker.
 };
 

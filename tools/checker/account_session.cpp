@@ -52,6 +52,7 @@ void AccountSession::buffer_report(const LiveReport& report) {
     account_->on_report(session_index_, *rejected);  // Does not depend on the view.
   } else {
     recovery_->live_reports.push_back(report);
+    recovery_->restatement.has_live_cancels |= std::holds_alternative<ouch::Canceled>(report);
     // Without an end marker, a decision on the balance shows that every engine has restated.
     const bool is_decision = executed == nullptr &&
                              !std::holds_alternative<ouch::Canceled>(report) &&

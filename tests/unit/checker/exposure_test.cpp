@@ -133,6 +133,18 @@ TEST_P(Scenario, SpendingAWithdrawnAmountIsCaught) {
   expect_findings({{Promise::kExposure, "by 0.0001"}});
 }
 
+TEST_P(Scenario, RestatedOrderThatIsCanceledBeforeTheEndMarkerMayPrecedeAWithdrawal) {
+  log_in();
+  accept_order(1, {10, 100});
+  publish_transfer(EventType::kWithdrawal, 1);
+  checker_->drain_logs();
+  start_session();
+  restate_order(1, 10);
+  receive_cancel(1, 10);
+  end_restatement();
+  expect_findings({});
+}
+
 TEST_P(Scenario, DelayedAckMayPrecedeAWithdrawal) {
   log_in();
   send_order(1, {10, 100});
