@@ -1,0 +1,180 @@
+#include <future>
+
+#include "admin/api/call.h"
+#include "admin/api/handlers.h"
+#include "io/http_client.h"
+#include "wire/feed_routes.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kQueryTimeout = 2s;
+constexpr std::uint32_t kDefaultLevelCount = 10;
+constexpr std::uint32_t kMaxLevelCount = 1000;
+
+struct FeedReplica {
+  const NodeConfig* node = nullptr;
+  Json status;  // Discarded unless the replica serves.
+};
+
+Json fetch_json(const Deployment& deployment, const NodeConfig& node, const std::string& target,
+                Duration timeout) {
+  return Json::parse(send_node_request(deployment, node, {"GET", target}, timeout).value_or(""),
+                     nullptr, false);
+}
+
+/// Returns the engine's replicas. Those that serve come first: the responder, which is the first to
+/// apply an order, and then by how much they have applied.
+std::vector<FeedReplica> fetch_replicas(const Deployment& deployment, EngineId engine_id) {
+  std::vector<FeedReplica> replicas;
+  std::vector<std::future<Json>> statuses;
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    const NodeConfig* node = deployment.find_node(get_replica(make_engine_node(engine_id), index));
+    if (node != nullptr) {
+      replicas.push_back({node});
+      statuses.push_back(std::async(std::launch::async, [&deployment, node] {
+        return fetch_json(deployment, *node, kFeedStatusPath, kStatusTimeout);
+      }));
+    }
+  }
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    replicas[index].status = statuses[index].get();
+  }
+  std::ranges::stable_sort(replicas, std::greater{}, [](const FeedReplica& replica) {
+    const Json status = replica.status.is_object() ? replica.status : Json::object();
+    return std::tuple{status.value("session", ""), status.value("is_responder", false),
+                      status.value("next_message_number", std::uint64_t{0})};
+  });
+  return replicas;
+}
+
+/// Returns a discarded value if no replica answers.
+Json query_engine(const Deployment& deployment, EngineId engine_id, const std::string& target) {
+  const std::vector<FeedReplica> replicas = fetch_replicas(deployment, engine_id);
+  return !replicas.empty() && replicas[0].status.is_object()
+             ? fetch_json(deployment, *replicas[0].node, target, kQueryTimeout)
+             : Json(Json::value_t::discarded);
+}
+
+/// Returns `query(deployment, engine_id)` of each engine. They run in parallel.
+std::vector<Json> query_engines(Call& call, auto query) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  std::vector<std::future<Json>> futures;
+  for (std::size_t index = 0; index < deployment->count_nodes(Role::kEngine) / kReplicaCount;
+       ++index) {
+    futures.push_back(std::async(std::launch::async, query, std::cref(*deployment),
+                                 static_cast<EngineId>(index)));
+  }
+  std::vector<Json> results(futures.size());
+  std::ranges::transform(futures, results.begin(), [](auto& future) { return future.get(); });
+  return results;
+}
+
+ApiResult<> check_feed_enabled(const Call& call) {
+  if (!call.get_cluster().get_initial_deployment().feed.is_enabled) {
+    return make_api_error(kInvalidArgument, "cluster.toml has feed.enabled = false");
+  }
+  return {};
+}
+
+auto make_unavailable_error(std::size_t engine_index) {
+  return make_api_error(kUnavailable, "no replica of engine {} serves its feed", engine_index);
+}
+
+Json describe_feed(const Deployment& deployment, EngineId engine_id) {
+  std::vector<FeedReplica> replicas = fetch_replicas(deployment, engine_id);
+  if (replicas.empty() || !replicas[0].status.is_object()) {
+    return Json::value_t::discarded;
+  }
+  // A replica that is still copying the session's start from its peers comes later.
+  const Json newest = replicas[0].status;
+  std::ranges::stable_sort(replicas, {}, [&](const FeedReplica& replica) {
+    return replica.status.is_object() && replica.status["session"] == newest["session"]
+               ? replica.status["first_message_number"].get<std::uint64_t>()
+               : UINT64_MAX;
+  });
+  Json feed{{"engine", to_underlying(engine_id)}};
+  feed.update(replicas[0].status);
+  feed.erase("is_responder");
+  for (const char* key : {"next_message_number", "destinations", "interface_address"}) {
+    feed[key] = newest[key];
+  }
+  for (const auto& [node, status] : replicas) {
+    const FeedPorts ports = get_feed_ports(deployment, *node);
+    for (const auto& [key, port] : {std::pair{"request_address", ports.request_port},
+                                    std::pair{"snapshot_address", ports.snapshot_port}}) {
+      Json& addresses = feed[fmt::format("{}es", key)];
+      if (status.is_object()) {
+        addresses.push_back(status[key]);
+      } else if (port != 0) {
+        addresses.push_back(fmt::format("{}:{}", deployment.get_address(*node), port));
+      }
+    }
+  }
+  return feed;
+}
+
+}  // namespace
+
+ApiResult<Json> list_feeds(Call& call) {
+  KESTREL_RETURN_IF_ERROR(check_feed_enabled(call));
+  const std::vector<Json> feeds = query_engines(call, describe_feed);
+  if (const auto feed = std::ranges::find_if(feeds, &Json::is_discarded); feed != feeds.end()) {
+    return make_unavailable_error(feed - feeds.begin());
+  }
+  return Json{{"feeds", feeds}};
+}
+
+ApiResult<Json> list_prices(Call& call) {
+  KESTREL_RETURN_IF_ERROR(check_feed_enabled(call));
+  std::vector<Json> prices;
+  std::vector<std::size_t> unavailable_engines;
+  const auto query_prices = [](const Deployment& deployment, EngineId engine_id) {
+    return query_engine(deployment, engine_id, kFeedPricesPath);
+  };
+  for (std::size_t index = 0; const Json& rows : query_engines(call, query_prices)) {
+    if (rows.is_array()) {
+      prices.insert(prices.end(), rows.begin(), rows.end());
+    } else if (call.find_value<bool>("partial").value_or(false)) {
+      unavailable_engines.push_back(index);
+    } else {
+      return make_unavailable_error(index);
+    }
+    ++index;
+  }
+  std::ranges::sort(prices, {}, [](const Json& row) -> const Json& { return row["symbol"]; });
+  Json result{{"prices", prices}};
+  if (!unavailable_engines.empty()) {
+    result["unavailable_engines"] = unavailable_engines;
+  }
+  return result;
+}
+
+ApiResult<Json> show_depth(Call& call) {
+  KESTREL_RETURN_IF_ERROR(check_feed_enabled(call));
+  const auto symbol = call.get_value<Symbol>("symbol");
+  const auto level_count = call.find_value<std::uint32_t>("levels").value_or(kDefaultLevelCount);
+  if (level_count > kMaxLevelCount) {
+    return make_api_error(kInvalidArgument, "levels: {} is above {}", level_count, kMaxLevelCount);
+  }
+  std::optional<EngineId> engine_id;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    if (const Instrument* const instrument = data.find_instrument(symbol)) {
+      engine_id = instrument->engine_id;
+    }
+  }));
+  if (!engine_id) {
+    return make_api_error(kUnknownInstrument, "{}: unknown instrument", trim_text(symbol));
+  }
+  Json depth = query_engine(
+      *call.get_cluster().load_current_deployment(), *engine_id,
+      format_target(kFeedDepthPath, {{"symbol", std::string{trim_text(symbol)}},
+                                     {"levels", std::to_string(level_count)}}));
+  if (!depth.is_object()) {
+    return make_unavailable_error(to_underlying(*engine_id));
+  }
+  return depth;
+}
+
+}  // namespace kestrel::admin

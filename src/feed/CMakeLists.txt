@@ -1,0 +1,2 @@
+kestrel_add_library(feed kestrel_client kestrel_io kestrel_storage)
+target_link_libraries(kestrel_feed PRIVATE PkgConfig::isal)

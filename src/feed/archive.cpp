@@ -1,0 +1,269 @@
+#include "feed/archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstdio>
+
+namespace kestrel::feed {
+namespace {
+
+constexpr std::uint64_t kMaxSegmentSize = 64 << 20;
+constexpr std::uint64_t kMinSegmentCount = 16;  // So that a trim removes a small part.
+constexpr std::uint64_t kMaxQueuedSize = 64 << 20;
+constexpr Duration kRetryInterval = 1s;
+
+std::string format_segment_name(FeedPosition first) {
+  return fmt::format("{:010}-{:020}.feed", first.day_number, first.message_number);
+}
+
+std::optional<FeedPosition> parse_segment_name(const std::string& name) {
+  FeedPosition first;
+  std::sscanf(name.c_str(), "%10" SCNu64 "-%20" SCNu64, &first.day_number, &first.message_number);
+  return format_segment_name(first) == name ? std::optional{first} : std::nullopt;
+}
+
+}  // namespace
+
+Archive::Archive(Disk& disk, std::uint64_t genesis_id, std::uint64_t max_size, Metrics& metrics)
+    : disk_{disk},
+      genesis_id_{genesis_id},
+      max_size_{max_size},
+      size_metric_{metrics.add_gauge("feed_archive_bytes", "Size of the retained feed messages")},
+      written_size_{metrics.add_counter("feed_archive_bytes_total", "Feed bytes archived")},
+      error_count_{metrics.add_counter("feed_archive_errors_total",
+                                       "Failed reads and writes of the feed's archive")} {}
+
+void Archive::load_chunks(FeedPosition end) {
+  for (const std::string& name : disk_.list_files().value_or(std::vector<std::string>{})) {
+    const std::optional<FeedPosition> first = parse_segment_name(name);
+    if (!first) {
+      continue;
+    }
+    if (const Result<> result = load_segment(*first, end); !result) {
+      error_count_.add();
+      spdlog::warn("cannot load the feed's segment {}: {}", name, result.error().message);
+    }
+    if (!segments_.contains(*first)) {
+      operations_.push_back({.name = name});
+    }
+  }
+  trim_segments();
+}
+
+Result<> Archive::load_segment(FeedPosition first, FeedPosition end) {
+  if (find_segment(first) != segments_.end()) {
+    return {};  // It overlaps the previous one, whose removal a crash has interrupted.
+  }
+  const auto file = disk_.open_writable_file(format_segment_name(first));
+  KESTREL_RETURN_IF_ERROR(file);
+  const auto file_size = (*file)->get_size();
+  KESTREL_RETURN_IF_ERROR(file_size);
+  Segment segment{.end_number = first.message_number};
+  std::uint64_t offset = 0;
+  for (FeedPosition next = first; next < end; next.message_number = segment.end_number) {
+    ChunkHeader header;
+    KESTREL_RETURN_IF_ERROR((*file)->read(offset, std::as_writable_bytes(std::span{&header, 1})));
+    const std::uint32_t size = sizeof(header) + header.payload_size;
+    if (header.first != next || header.genesis_id != genesis_id_ || header.message_count == 0 ||
+        header.payload_size > Chunk::kMaxPayloadSize || offset + size > *file_size) {
+      break;
+    }
+    segment.entries.push_back({next.message_number, static_cast<std::uint32_t>(offset), size});
+    segment.end_number += header.message_count;
+    offset += size;
+  }
+  if (offset > 0) {
+    KESTREL_RETURN_IF_ERROR(offset < *file_size ? (*file)->resize(offset) : Result<>{});
+    segments_.emplace(first, std::move(segment));
+    size_ += offset;
+  }
+  return {};
+}
+
+void Archive::add_chunk(const Chunk& chunk) {
+  if (queued_size_ > kMaxQueuedSize) {
+    return;
+  }
+  const FeedPosition first = chunk.get_first();
+  const auto bytes = std::make_shared<const ByteBuffer>(chunk.encode(genesis_id_));
+  const auto is_continued = [&](const Segments::value_type& previous) {
+    return FeedPosition{previous.first.day_number, previous.second.end_number} == first &&
+           previous.second.get_size() < std::min(kMaxSegmentSize, max_size_ / kMinSegmentCount);
+  };
+  auto segment = segments_.lower_bound(first);
+  std::uint32_t offset = 0;
+  if (segment != segments_.begin() && is_continued(*std::prev(segment))) {
+    offset = (--segment)->second.get_size();
+  } else {
+    segment = segments_.emplace(first, Segment{}).first;
+  }
+  segment->second.entries.push_back(
+      {first.message_number, offset, static_cast<std::uint32_t>(bytes->size()), bytes});
+  segment->second.end_number = chunk.get_end().message_number;
+  operations_.push_back({format_segment_name(segment->first), offset, bytes});
+  queued_size_ += bytes->size();
+  size_ += bytes->size();
+  written_size_.add(bytes->size());
+  trim_segments();
+}
+
+void Archive::start_session(std::uint64_t day_number) {
+  while (!segments_.empty() && segments_.begin()->first.day_number + 1 < day_number) {
+    remove_segment(segments_.begin());
+  }
+}
+
+void Archive::set_max_size(std::uint64_t max_size) {
+  max_size_ = max_size;
+  trim_segments();
+}
+
+void Archive::poll(MonotonicTime now) {
+  if (job_ && disk_.is_complete(job_operation_)) {
+    finish_job(now);
+  }
+  if (job_ || !has_work() || now < retry_time_.value_or(now)) {
+    return;
+  }
+  const bool should_sync = synced_count_ < requested_sync_count_;
+  job_ = std::make_shared<Job>(Job{std::exchange(operations_, {}),
+                                   std::exchange(unsynced_names_, {}),
+                                   should_sync ? requested_sync_count_ : 0});
+  queued_size_ = 0;
+  job_operation_ = disk_.run_task([&disk = disk_, job = job_] { job->result = run_job(disk, *job); },
+                                  DiskQueue::kJournal);
+}
+
+Result<> Archive::run_job(Disk& disk, Job& job) {
+  for (; !job.operations.empty(); job.operations.pop_front()) {
+    const auto& [name, offset, bytes] = job.operations.front();
+    if (bytes) {
+      KESTREL_RETURN_IF_ERROR(disk.open_writable_file(name).and_then(
+          [&](const FilePointer& file) { return file->write(offset, *bytes); }));
+      job.unsynced_names.insert(name);
+    } else {
+      KESTREL_RETURN_IF_ERROR(disk.unlink_file(name));
+      job.unsynced_names.erase(name);
+    }
+  }
+  while (job.sync_count != 0 && !job.unsynced_names.empty()) {
+    const auto file = disk.open_writable_file(*job.unsynced_names.begin());
+    KESTREL_RETURN_IF_ERROR(file);
+    KESTREL_RETURN_IF_ERROR((*file)->sync());
+    (*file)->evict_cache((*file)->get_size().value_or(0));
+    job.unsynced_names.erase(job.unsynced_names.begin());
+  }
+  return {};
+}
+
+void Archive::finish_job(MonotonicTime now) {
+  const std::shared_ptr<Job> job = std::exchange(job_, nullptr);
+  unsynced_names_ = std::move(job->unsynced_names);
+  if (job->result) {
+    synced_count_ = std::max(synced_count_, job->sync_count);
+    retry_time_.reset();
+    return;
+  }
+  if (!retry_time_) {
+    spdlog::warn("repeating a write of the feed's archive: {}", job->result.error().message);
+  }
+  error_count_.add();
+  retry_time_ = now + kRetryInterval;
+  std::ranges::move(operations_, std::back_inserter(job->operations));
+  operations_.clear();
+  queued_size_ = 0;
+  // Removals go first, since they free space. Each replaces the earlier writes of its file.
+  std::set<std::string> removed_names;
+  for (; !job->operations.empty(); job->operations.pop_back()) {
+    if (Operation& operation = job->operations.back(); !operation.bytes) {
+      removed_names.insert(operation.name);
+    } else if (!removed_names.contains(operation.name)) {
+      queued_size_ += operation.bytes->size();
+      operations_.push_front(std::move(operation));
+    }
+  }
+  for (const std::string& name : removed_names) {
+    operations_.push_front({.name = name});
+  }
+}
+
+ByteBuffer Archive::read_encoded(FeedPosition position) {
+  const auto segment = find_segment(position);
+  if (segment == segments_.end() || segment->first.day_number != position.day_number) {
+    return {};
+  }
+  const std::vector<Entry>& entries = segment->second.entries;
+  const Entry& entry = *std::prev(std::ranges::upper_bound(
+      entries, std::max(position, segment->first).message_number, {}, &Entry::first_number));
+  if (const SharedBytes bytes = entry.unwritten_bytes.lock()) {
+    return *bytes;
+  }
+  ByteBuffer bytes(entry.size);
+  // A failure leaves zeros, which fail the checksum.
+  std::ignore = disk_.open_file(format_segment_name(segment->first))
+                    .and_then([&](const auto& file) { return file->read(entry.offset, bytes); });
+  return bytes;
+}
+
+std::optional<Chunk> Archive::read_chunk(FeedPosition position) {
+  const auto segment = find_segment(position);
+  if (segment == segments_.end() || segment->first > position) {
+    return std::nullopt;
+  }
+  const ByteBuffer encoded = read_encoded(position);
+  Bytes unread = encoded;
+  auto chunk = Chunk::consume_encoded(unread, genesis_id_);
+  if (chunk && chunk->has_position(position)) {
+    return std::move(*chunk);
+  }
+  error_count_.add();
+  spdlog::warn("removing the feed's segment {}: {}", format_segment_name(segment->first),
+               chunk ? "a chunk has the wrong position" : chunk.error().message);
+  remove_segment(segment);
+  return std::nullopt;
+}
+
+std::optional<Archive::Range> Archive::find_hole(FeedPosition first,
+                                                 std::uint64_t end_number) const {
+  auto segment = find_segment(first);
+  for (; segment != segments_.end() && segment->first <= first; ++segment) {
+    first.message_number = segment->second.end_number;
+  }
+  if (segment != segments_.end() && segment->first.day_number == first.day_number) {
+    end_number = std::min(end_number, segment->first.message_number);
+  }
+  return first.message_number < end_number ? std::optional{Range{first, end_number}} : std::nullopt;
+}
+
+std::optional<FeedPosition> Archive::find_first(FeedPosition position) const {
+  const auto segment = find_segment(position);
+  return segment == segments_.end() ? std::nullopt
+                                    : std::optional{std::max(position, segment->first)};
+}
+
+Archive::Segments::const_iterator Archive::find_segment(FeedPosition position) const {
+  const auto next = segments_.upper_bound(position);
+  if (next == segments_.begin()) {
+    return next;
+  }
+  const auto& [first, segment] = *std::prev(next);
+  return position < FeedPosition{first.day_number, segment.end_number} ? std::prev(next) : next;
+}
+
+void Archive::remove_segment(Segments::const_iterator segment) {
+  operations_.push_back({.name = format_segment_name(segment->first)});
+  size_ -= segment->second.get_size();
+  segments_.erase(segment);
+  size_metric_.set(size_);
+}
+
+void Archive::trim_segments() {
+  while (size_ > max_size_) {
+    remove_segment(segments_.begin());
+  }
+  size_metric_.set(size_);
+}
+
+}  // namespace kestrel::feed

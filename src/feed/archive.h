@@ -1,0 +1,118 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "core/metrics.h"
+#include "feed/chunk.h"
+#include "storage/disk.h"
+
+namespace kestrel::feed {
+
+/// A replica's encoded chunks of the current and the previous session, in segment files. A segment
+/// holds consecutive chunks, and no two chunks overlap. A chunk that is lost leaves a hole, and
+/// never an error: the peers have it too. Writes run as disk tasks; reads block.
+class Archive {
+ public:
+  struct Range {
+    FeedPosition first;
+    std::uint64_t end_number = 0;
+  };
+
+  Archive(Disk& disk, std::uint64_t genesis_id, std::uint64_t max_size, Metrics& metrics);
+
+  /// Indexes the stored chunks that start before `end`, and removes the others, which may be torn
+  /// and which the log repeats. Call it first. Blocks.
+  void load_chunks(FeedPosition end);
+  /// `chunk` is not empty, and overlaps no stored one. It is dropped if too much is unwritten.
+  void add_chunk(const Chunk& chunk);
+  /// Removes the sessions before the one that precedes `day_number`.
+  void start_session(std::uint64_t day_number);
+  /// The oldest segments are removed to stay within `max_size` bytes.
+  void set_max_size(std::uint64_t max_size);
+  /// Makes the chunks so far durable. get_synced_count then reaches the result.
+  [[nodiscard]] std::uint64_t request_sync() { return ++requested_sync_count_; }
+  void poll(MonotonicTime now);
+
+  /// Returns the encoded chunk that has `position`, or else the session's next one, or no bytes.
+  [[nodiscard]] ByteBuffer read_encoded(FeedPosition position);
+  /// Returns std::nullopt if there is none, or if it is corrupt, which removes its segment.
+  [[nodiscard]] std::optional<Chunk> read_chunk(FeedPosition position);
+
+  /// Returns the first range of missing messages from `first` to `end_number`.
+  [[nodiscard]] std::optional<Range> find_hole(FeedPosition first, std::uint64_t end_number) const;
+  /// Returns the first stored position from `position` on, in any session.
+  [[nodiscard]] std::optional<FeedPosition> find_first(FeedPosition position) const;
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  [[nodiscard]] std::uint64_t get_max_size() const { return max_size_; }
+  [[nodiscard]] std::uint64_t get_synced_count() const { return synced_count_; }
+  [[nodiscard]] bool has_write_error() const { return retry_time_.has_value(); }
+  [[nodiscard]] bool has_work() const {
+    return job_ || !operations_.empty() || synced_count_ < requested_sync_count_;
+  }
+
+ private:
+  using SharedBytes = std::shared_ptr<const ByteBuffer>;
+
+  struct Entry {
+    std::uint64_t first_number = 0;
+    std::uint32_t offset = 0;
+    std::uint32_t size = 0;
+    std::weak_ptr<const ByteBuffer> unwritten_bytes;
+  };
+
+  struct Segment {
+    std::vector<Entry> entries;  // Not empty.
+    std::uint64_t end_number = 0;
+
+    [[nodiscard]] std::uint32_t get_size() const {
+      return entries.back().offset + entries.back().size;
+    }
+  };
+  using Segments = std::map<FeedPosition, Segment>;
+
+  struct Operation {
+    std::string name;
+    std::uint64_t offset = 0;
+    SharedBytes bytes;  // Null removes the file.
+  };
+
+  struct Job {
+    std::deque<Operation> operations;  // The task removes each one that succeeds.
+    std::set<std::string> unsynced_names;
+    std::uint64_t sync_count = 0;  // 0 unless it syncs.
+    Result<> result;
+  };
+
+  [[nodiscard]] static Result<> run_job(Disk& disk, Job& job);
+  [[nodiscard]] Result<> load_segment(FeedPosition first, FeedPosition end);
+  /// Returns the segment that has `position`, or else the next one.
+  [[nodiscard]] Segments::const_iterator find_segment(FeedPosition position) const;
+  void finish_job(MonotonicTime now);
+  void remove_segment(Segments::const_iterator segment);
+  void trim_segments();
+
+  Disk& disk_;
+  std::uint64_t genesis_id_;
+  std::uint64_t max_size_;
+  Segments segments_;
+  std::uint64_t size_ = 0;
+
+  std::deque<Operation> operations_;  // Not in a job yet.
+  std::uint64_t queued_size_ = 0;     // Of their bytes.
+  std::set<std::string> unsynced_names_;
+  std::shared_ptr<Job> job_;
+  DiskOperation job_operation_;
+  std::optional<MonotonicTime> retry_time_;
+  std::uint64_t requested_sync_count_ = 0;
+  std::uint64_t synced_count_ = 0;
+
+  Metric& size_metric_;
+  Metric& written_size_;
+  Metric& error_count_;
+};
+
+}  // namespace kestrel::feed

@@ -1,0 +1,73 @@
+#include "feed/chunk.h"
+
+#include <algorithm>
+
+#include "feed/message_codec.h"
+#include "storage/crc32c.h"
+
+namespace kestrel::feed {
+namespace {
+
+std::uint32_t compute_checksum(const ChunkHeader& header, Bytes payload) {
+  return compute_crc32c(payload, compute_crc32c(to_bytes(header).subspan(sizeof(header.checksum))));
+}
+
+}  // namespace
+
+Result<Chunk> Chunk::consume_encoded(Bytes& bytes, std::uint64_t genesis_id) {
+  const auto header = consume_value<ChunkHeader>(bytes);
+  if (!header || header->payload_size > bytes.size()) {
+    return make_error("a chunk is truncated");
+  }
+  const Bytes payload = bytes.first(header->payload_size);
+  bytes = bytes.subspan(payload.size());
+  if (header->checksum != compute_checksum(*header, payload)) {
+    return make_error("a chunk has the wrong checksum");
+  }
+  if (header->version != ChunkHeader::kVersion || header->genesis_id != genesis_id) {
+    return make_error("a chunk has version {} and genesis {:016x}, not {} and {:016x}",
+                      header->version, header->genesis_id, ChunkHeader::kVersion, genesis_id);
+  }
+  auto blocks = decompress_messages(payload);
+  KESTREL_RETURN_IF_ERROR(blocks);
+  Chunk chunk{header->first};
+  chunk.blocks_ = std::move(*blocks);
+  for (Bytes unread = chunk.blocks_; !consume_block(unread).empty();) {
+    chunk.offsets_.push_back(chunk.blocks_.size() - unread.size());
+  }
+  if (chunk.get_count() != header->message_count) {
+    return make_error("a chunk has {} messages, not {}", chunk.get_count(), header->message_count);
+  }
+  return chunk;
+}
+
+ByteBuffer Chunk::encode(std::uint64_t genesis_id) const {
+  const ByteBuffer payload = compress_messages(blocks_);
+  ChunkHeader header{.genesis_id = genesis_id,
+                     .first = first_,
+                     .message_count = static_cast<std::uint32_t>(get_count()),
+                     .payload_size = static_cast<std::uint32_t>(payload.size())};
+  header.checksum = compute_checksum(header, payload);
+  ByteBuffer bytes;
+  append_value(bytes, header);
+  append_bytes(bytes, payload);
+  return bytes;
+}
+
+void Chunk::reset(FeedPosition first) {
+  first_ = first;
+  blocks_.clear();
+  offsets_.resize(1);
+}
+
+Bytes Chunk::select_blocks(std::uint64_t message_number, std::size_t max_count,
+                           std::size_t max_size, std::size_t& count) const {
+  const auto offsets = std::span{offsets_}.subspan(message_number - first_.message_number);
+  const auto ends = offsets.subspan(1, std::min(max_count, offsets.size() - 1));
+  const std::size_t selected_count =
+      std::ranges::upper_bound(ends, offsets[0] + max_size) - ends.begin();
+  count += selected_count;
+  return Bytes{blocks_}.subspan(offsets[0], offsets[selected_count] - offsets[0]);
+}
+
+}  // namespace kestrel::feed

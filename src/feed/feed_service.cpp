@@ -1,0 +1,167 @@
+#include "feed/feed_service.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+
+#include "feed/archive_repair.h"
+#include "feed/book_json.h"
+#include "io/http_client.h"
+#include "wire/feed_routes.h"
+
+namespace kestrel::feed {
+namespace {
+
+constexpr WorkerPool kQueryPool{1};
+constexpr WorkerPool kChunkPool{1};
+constexpr Duration kMaintenanceInterval = 250ms;
+constexpr Duration kFailedRepairInterval = 2s;
+constexpr Duration kChunkInterval = 2ms;  // Leaves the store to the other threads half of the time.
+constexpr Duration kPeerTimeout = 1s;
+/// The archive takes at most this part of the space that would be free without it.
+constexpr std::uint64_t kFreeSpaceDivisor = 4;
+constexpr std::uint64_t kMinArchiveLimit = 16 << 20;
+
+std::uint64_t get_number(const ReceivedRequest& request, const char* name) {
+  return std::strtoull(request.get_query_value(name).c_str(), nullptr, 10);
+}
+
+HttpResponse make_response(const nlohmann::ordered_json& body) {
+  return {.body = body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace),
+          .headers = {{"Content-Type", "application/json"}}};
+}
+
+void wait_for_stop(const std::stop_token& stop_token, Duration timeout) {
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any{}.wait_for(lock, stop_token, timeout, [] { return false; });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FeedService>> FeedService::start(NodeRuntime& runtime) {
+  std::unique_ptr<FeedService> service{new FeedService{runtime}};
+  KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&]() -> Result<> {
+    auto server = ServingThread::start(runtime.get_context(), runtime.get_deployment());
+    KESTREL_RETURN_IF_ERROR(server);
+    service->server_ = std::move(*server);
+    auto publisher =
+        PublishingThread::start(runtime.get_context(), runtime.get_deployment(), *service->server_);
+    KESTREL_RETURN_IF_ERROR(publisher);
+    service->publisher_ = std::move(*publisher);
+    service->maintenance_thread_ =
+        std::jthread{std::bind_front(&FeedService::run_maintenance, service.get())};
+    ::pthread_setname_np(service->maintenance_thread_.native_handle(), "feed-repair");
+    return {};
+  }));
+  service->add_routes(runtime.get_http_router());
+  return service;
+}
+
+void FeedService::add_routes(HttpRouter& router) {
+  const auto add_query = [&](const char* path, auto answer) {
+    const auto handler = [this, answer](const ReceivedRequest& request) {
+      return server_->access_store([&](FeedStore& store, ReplicaRole role) {
+        return role != ReplicaRole::kUnavailable && store.has_book()
+                   ? answer(request, store, role)
+                   : make_error_response(409, "the replica's feed is not current");
+      });
+    };
+    router.add_route("GET", path, {.handler = handler, .pool = &kQueryPool});
+  };
+  add_query(kFeedStatusPath, [this](const ReceivedRequest&, FeedStore& store, ReplicaRole role) {
+    return describe_status(store, role);
+  });
+  add_query(kFeedPricesPath, [](const ReceivedRequest&, FeedStore& store, ReplicaRole) {
+    return make_response(describe_prices(store.get_book()));
+  });
+  add_query(kFeedDepthPath, [](const ReceivedRequest& request, FeedStore& store, ReplicaRole) {
+    const MarketBook& book = store.get_book();
+    const BookInstrument* const instrument = book.find_instrument(request.get_query_value("symbol"));
+    return instrument == nullptr
+               ? make_error_response(404, "the feed has not listed the symbol")
+               : make_response(describe_depth(book, *instrument, get_number(request, "levels")));
+  });
+  const auto export_chunk = [this](const ReceivedRequest& request) {
+    const ByteBuffer bytes = server_->access_store([&](FeedStore& store, ReplicaRole) {
+      return store.export_chunk({get_number(request, "day"), get_number(request, "message")});
+    });
+    return HttpResponse{.body = {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+                        .headers = {{"Content-Type", "application/octet-stream"}}};
+  };
+  router.add_route("GET", kFeedChunkPath, {.handler = export_chunk, .pool = &kChunkPool});
+}
+
+HttpResponse FeedService::describe_status(FeedStore& store, ReplicaRole role) const {
+  const FeedPosition next = store.get_next_position();
+  std::vector<std::string> destinations;
+  std::ranges::transform(publisher_->get_destinations(), std::back_inserter(destinations),
+                         format_socket_address);
+  return make_response({{"session", trim_text(store.get_session(next.day_number))},
+                        {"first_message_number", store.find_first_complete_number()},
+                        {"next_message_number", next.message_number},
+                        {"destinations", destinations},
+                        {"interface_address", publisher_->get_interface_address()},
+                        {"request_address", format_socket_address(server_->get_request_address())},
+                        {"snapshot_address", format_socket_address(server_->get_snapshot_address())},
+                        {"is_responder", role == ReplicaRole::kResponder}});
+}
+
+void FeedService::run_maintenance(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    limit_archive_size();
+    const bool is_complete = repair_archive(stop_token);
+    wait_for_stop(stop_token, is_complete ? kMaintenanceInterval : kFailedRepairInterval);
+  }
+}
+
+void FeedService::limit_archive_size() {
+  std::error_code error;
+  const std::uint64_t free_size =
+      std::filesystem::space(runtime_.get_node_config().data_directory, error).available;
+  server_->access_store([&](FeedStore& store, ReplicaRole) {
+    Archive& archive = store.get_archive();
+    if (!error) {
+      archive.set_max_size(std::min(
+          runtime_.get_deployment().feed.retention_bytes,
+          std::max(kMinArchiveLimit, (free_size + archive.get_size()) / kFreeSpaceDivisor)));
+    }
+    return store.find_first_complete_number();  // It updates a gauge.
+  });
+}
+
+bool FeedService::repair_archive(const std::stop_token& stop_token) {
+  ArchiveRepair repair;
+  std::optional<Deployment> deployment;
+  while (const auto request = server_->access_store(
+             [&](FeedStore& store, ReplicaRole) { return repair.find_request(store); })) {
+    if (stop_token.stop_requested()) {
+      return false;
+    }
+    if (!deployment) {  // The file has the addresses of peers that have moved.
+      const Deployment& initial = runtime_.get_deployment();
+      deployment = load_deployment(initial.config_path).value_or(initial);
+    }
+    const NodeId own_id = runtime_.get_context().node_id;
+    const NodeConfig* const peer = deployment->find_node(
+        get_replica(own_id, (own_id.replica_index + request->peer_offset) % kReplicaCount));
+    const std::string target = fmt::format("{}?day={}&message={}", kFeedChunkPath,
+                                           request->position.day_number,
+                                           request->position.message_number);
+    const std::string reply =
+        peer == nullptr
+            ? ""
+            : send_node_request(*deployment, *peer, {"GET", target}, kPeerTimeout).value_or("");
+    server_->access_store([&](FeedStore& store, ReplicaRole) {
+      repair.on_reply(store, *request, std::as_bytes(std::span{reply}));
+      return true;
+    });
+    wait_for_stop(stop_token, kChunkInterval);
+  }
+  return !deployment || server_->access_store([](FeedStore& store, ReplicaRole) {
+    std::ignore = store.get_archive().request_sync();
+    return !store.find_hole(1);
+  });
+}
+
+}  // namespace kestrel::feed

@@ -1,0 +1,184 @@
+#include "feed/feed_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace kestrel::feed {
+namespace {
+
+constexpr std::size_t kMaxCachedChunkCount = 8;
+constexpr int kPrefetchDistance = 8;
+
+}  // namespace
+
+FeedStore::FeedStore(const NodeContext& context, Disk& disk, std::uint64_t max_archive_size)
+    : generation_{context.genesis.generation},
+      genesis_id_{context.genesis.id},
+      engine_id_{static_cast<EngineId>(context.node_id.index)},
+      archive_{disk, genesis_id_, max_archive_size, context.metrics},
+      message_count_{context.metrics.add_counter("feed_messages_total", "Feed messages stored")},
+      missing_count_{context.metrics.add_gauge(
+          "feed_incomplete_messages", "Messages of this session up to the archive's last hole")},
+      contradiction_count_{context.metrics.add_counter(
+          "feed_contradictions_total", "Feed messages that contradict the earlier ones")} {}
+
+void FeedStore::add_records(Bytes records) {
+  Bytes ahead = records;
+  for (int count = 0; count < kPrefetchDistance; ++count) {
+    book_.prefetch_message(consume_block(ahead));
+  }
+  while (!records.empty()) {
+    book_.prefetch_message(consume_block(ahead));
+    const Bytes unread = records;
+    const Bytes record = consume_block(records);
+    KESTREL_ASSERT(!record.empty(), "{} bytes are no whole record", records.size());
+    if (is_feed_marker(record)) [[unlikely]] {
+      on_marker(load_value<FeedMarker>(record));
+      continue;
+    }
+    if (!book_.apply_message(record)) [[unlikely]] {
+      if (contradiction_count_.get_value() == 0) {
+        spdlog::error("feed message {} of day {} has type {}, and contradicts the book",
+                      next_.message_number, next_.day_number, static_cast<char>(record.front()));
+      }
+      contradiction_count_.add();
+    }
+    if (!is_in_image_) {
+      add_block(unread.first(kBlockLengthSize + record.size()));
+    }
+  }
+}
+
+void FeedStore::on_marker(const FeedMarker& marker) {
+  is_in_image_ = marker.kind == FeedMarker::Kind::kImageStart;
+  if (marker.kind == FeedMarker::Kind::kImageEnd) {
+    return;
+  }
+  if (!std::exchange(is_loaded_, true)) {
+    archive_.load_chunks(marker.position);
+  }
+  book_.clear();
+  next_ = marker.position;
+  seal_chunk();
+  archive_.start_session(next_.day_number);
+}
+
+void FeedStore::add_block(Bytes block) {
+  open_chunk_.add_block(block);
+  ++next_.message_number;
+  message_count_.add();
+  if (open_chunk_.get_count() == Chunk::kMaxMessageCount) {
+    seal_chunk();
+  }
+}
+
+void FeedStore::seal_chunk() {
+  if (open_chunk_.get_count() > 0) {
+    archive_missing(open_chunk_, UINT64_MAX);
+    // Most requests are for recent messages. The evicted chunk's memory is reused.
+    Chunk sealed_chunk = std::exchange(open_chunk_, Chunk{});
+    if (cached_chunks_.size() == kMaxCachedChunkCount) {
+      open_chunk_ = std::move(cached_chunks_.back());
+    }
+    cache_chunk(std::move(sealed_chunk));
+  }
+  open_chunk_.reset(next_);
+}
+
+void FeedStore::archive_missing(const Chunk& chunk, std::uint64_t end_number) {
+  end_number = std::min(end_number, chunk.get_end().message_number);
+  for (FeedPosition next = chunk.get_first(); const auto hole = archive_.find_hole(next, end_number);
+       next.message_number = hole->end_number) {
+    const std::uint64_t missing_count = hole->end_number - hole->first.message_number;
+    if (missing_count == chunk.get_count()) {
+      return archive_.add_chunk(chunk);
+    }
+    Chunk part{hole->first};
+    for (std::size_t count = 0; count < missing_count;) {
+      part.add_block(chunk.select_blocks(hole->first.message_number + count, 1, UINT16_MAX, count));
+    }
+    archive_.add_chunk(part);
+  }
+}
+
+void FeedStore::request_sync() {
+  seal_chunk();
+  syncing_ = next_;
+  awaited_sync_count_ = archive_.request_sync();
+}
+
+void FeedStore::poll(MonotonicTime now) {
+  archive_.poll(now);
+  if (archive_.get_synced_count() >= awaited_sync_count_) {
+    synced_ = syncing_;
+  }
+}
+
+const Chunk* FeedStore::find_cached_chunk(FeedPosition position) {
+  if (open_chunk_.has_position(position)) {
+    return &open_chunk_;
+  }
+  const auto chunk = std::ranges::find_if(
+      cached_chunks_, [&](const Chunk& cached) { return cached.has_position(position); });
+  if (chunk == cached_chunks_.end()) {
+    return nullptr;
+  }
+  cached_chunks_.splice(cached_chunks_.begin(), cached_chunks_, chunk);
+  return &*chunk;
+}
+
+const Chunk* FeedStore::load_chunk(FeedPosition position) {
+  if (const Chunk* const chunk = find_cached_chunk(position)) {
+    return chunk;
+  }
+  std::optional<Chunk> chunk = archive_.read_chunk(position);
+  return chunk ? &cache_chunk(std::move(*chunk)) : nullptr;
+}
+
+const Chunk& FeedStore::cache_chunk(Chunk chunk) {
+  if (cached_chunks_.size() == kMaxCachedChunkCount) {
+    cached_chunks_.pop_back();
+  }
+  return cached_chunks_.emplace_front(std::move(chunk));
+}
+
+std::uint64_t FeedStore::find_first_complete_number() const {
+  FeedPosition first{next_.day_number};
+  while (const auto hole = archive_.find_hole(first, open_chunk_.get_first().message_number)) {
+    first.message_number = hole->end_number;
+  }
+  missing_count_.set(first.message_number - 1);
+  return first.message_number;
+}
+
+std::optional<FeedPosition> FeedStore::find_hole(std::uint64_t message_number) const {
+  if (!has_book() || archive_.has_write_error()) {
+    return std::nullopt;
+  }
+  FeedPosition first{next_.day_number, message_number};
+  // What precedes the oldest message of a nearly full archive would be trimmed again.
+  if (archive_.get_size() > archive_.get_max_size() / 4 * 3) {
+    first = std::max(first, archive_.find_first({}).value_or(first));
+  }
+  const auto hole = archive_.find_hole(first, open_chunk_.get_first().message_number);
+  return hole ? std::optional{hole->first} : std::nullopt;
+}
+
+ByteBuffer FeedStore::export_chunk(FeedPosition position) {
+  ByteBuffer encoded = archive_.read_encoded(position);
+  if (encoded.empty() && position.day_number == next_.day_number && position < next_ &&
+      open_chunk_.get_count() > 0) {
+    encoded = open_chunk_.encode(genesis_id_);
+  }
+  return encoded;
+}
+
+Result<std::uint64_t> FeedStore::import_chunk(Bytes encoded) {
+  const auto chunk = Chunk::consume_encoded(encoded, genesis_id_);
+  KESTREL_RETURN_IF_ERROR(chunk);
+  if (chunk->get_first().day_number == next_.day_number) {
+    archive_missing(*chunk, open_chunk_.get_first().message_number);
+  }
+  return chunk->get_end().message_number;
+}
+
+}  // namespace kestrel::feed

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <list>
+
+#include "client/market_book.h"
+#include "core/node_context.h"
+#include "feed/archive.h"
+#include "wire/feed_packets.h"
+
+namespace kestrel::feed {
+
+/// What one engine replica retains of its feed: the book, and the messages from the start of the
+/// session. It takes the replica's records, and copies what it lacks from the peers.
+class FeedStore {
+ public:
+  FeedStore(const NodeContext& context, Disk& disk, std::uint64_t max_archive_size);
+
+  /// `records` holds whole blocks. The first of all starts an image.
+  void add_records(Bytes records);
+  /// Makes the messages so far durable. get_synced_position then reaches get_next_position.
+  void request_sync();
+  void poll(MonotonicTime now);
+
+  /// False before the first session, and within an image.
+  [[nodiscard]] bool has_book() const { return !is_in_image_ && next_.day_number != 0; }
+  [[nodiscard]] const MarketBook& get_book() const { return book_; }
+  [[nodiscard]] FeedPosition get_next_position() const { return next_; }
+  [[nodiscard]] FeedPosition get_synced_position() const { return synced_; }
+  [[nodiscard]] FeedSession get_session(std::uint64_t day_number) const {
+    return make_feed_session(generation_, day_number, engine_id_);
+  }
+  [[nodiscard]] Archive& get_archive() { return archive_; }
+
+  /// Returns the chunk that has `position`, or null. It is valid until the next call.
+  [[nodiscard]] const Chunk* find_cached_chunk(FeedPosition position);
+  /// Likewise, but reads the archive if necessary. Blocks.
+  [[nodiscard]] const Chunk* load_chunk(FeedPosition position);
+  /// Returns the lowest number from which the current session has no hole.
+  [[nodiscard]] std::uint64_t find_first_complete_number() const;
+
+  // Copying from a peer.
+  /// Returns the start of the first hole from `message_number` on that should be filled.
+  [[nodiscard]] std::optional<FeedPosition> find_hole(std::uint64_t message_number) const;
+  /// Returns the encoded chunk that has `position`, or else the session's next one, or no bytes.
+  [[nodiscard]] ByteBuffer export_chunk(FeedPosition position);
+  /// Takes a peer's result of export_chunk. Returns the number that follows it.
+  [[nodiscard]] Result<std::uint64_t> import_chunk(Bytes encoded);
+
+ private:
+  void on_marker(const FeedMarker& marker);
+  void add_block(Bytes block);
+  /// Archives the open chunk, and starts an empty one at `next_`.
+  void seal_chunk();
+  /// Archives the messages of `chunk` before `end_number` that the archive lacks.
+  void archive_missing(const Chunk& chunk, std::uint64_t end_number);
+  const Chunk& cache_chunk(Chunk chunk);
+
+  std::uint8_t generation_;
+  std::uint64_t genesis_id_;
+  EngineId engine_id_;
+  Archive archive_;
+  MarketBook book_{false};
+  FeedPosition next_;
+  bool is_in_image_ = true;
+  bool is_loaded_ = false;
+  Chunk open_chunk_;               // Ends at `next_`.
+  std::list<Chunk> cached_chunks_;  // The most recently used first.
+  FeedPosition synced_;
+  FeedPosition syncing_;
+  std::uint64_t awaited_sync_count_ = 0;
+
+  Metric& message_count_;
+  Metric& missing_count_;
+  Metric& contradiction_count_;
+};
+
+}  // namespace kestrel::feed

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+
+#include "core/node_context.h"
+#include "wire/feed_packets.h"
+
+namespace kestrel::feed {
+
+/// Packs a replica's records into MoldUDP64 packets while it is live, and adds heartbeats.
+class Publisher {
+ public:
+  using PacketSender = std::function<void(Bytes packet)>;
+
+  Publisher(const NodeContext& context, PacketSender send_packet);
+
+  /// `records` holds whole blocks. Sends each packet that becomes full.
+  void add_records(Bytes records, bool is_live);
+  /// Sends the last packet, or a heartbeat if one is due.
+  void flush(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_deadline() const;
+
+ private:
+  void on_marker(const FeedMarker& marker);
+  void send_messages();
+  void send_header(std::uint16_t count);
+  [[nodiscard]] bool can_send() const { return is_live_ && !is_in_image_ && next_.day_number != 0; }
+
+  std::uint8_t generation_;
+  EngineId engine_id_;
+  PacketSender send_packet_;
+  FeedPosition next_;
+  FeedSession session_{};
+  bool is_live_ = false;
+  bool is_in_image_ = true;
+  ByteBuffer packet_;  // Room for the header, and then `count_` blocks.
+  std::uint16_t count_ = 0;
+  bool has_sent_messages_ = false;  // Since the last flush.
+  Duration heartbeat_interval_{};
+  MonotonicTime heartbeat_time_;
+  Metric& packet_count_;
+};
+
+}  // namespace kestrel::feed

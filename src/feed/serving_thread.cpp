@@ -1,0 +1,187 @@
+#include "feed/serving_thread.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include "storage/posix_disk.h"
+
+namespace kestrel::feed {
+namespace {
+
+constexpr int kNiceIncrement = 5;
+constexpr std::size_t kMaxQueuedSize = 128 << 20;
+constexpr std::size_t kMaxKeptCapacity = 4 << 20;
+constexpr int kMessageNumberBitCount = 40;
+constexpr Duration kBusyInterval = 4ms;
+constexpr Duration kIdleInterval = 1s;
+/// After so many datagrams or connection events the thread pauses, which bounds a flood's cost.
+constexpr int kMaxInputCount = 128;
+constexpr Duration kInputPause = 1ms;
+constexpr int kReceiveBufferBytes = 1 << 20;
+/// A reply to a lower port could start an exchange with a service there.
+constexpr std::uint16_t kMinSourcePort = 1024;
+
+/// Falls back to any free port, unless `is_required`.
+auto open_port(const std::string& address, std::uint16_t port, bool is_required, auto open) {
+  auto result = open(parse_socket_address(address, port).value());
+  if (!result && !is_required) {
+    spdlog::warn("the feed uses another port, which `kestrel market feeds` shows: {}",
+                 result.error().message);
+    result = open(parse_socket_address(address, 0).value());
+  }
+  return result;
+}
+
+Result<FileDescriptor> open_request_socket(const SocketAddress& address) {
+  auto socket = open_socket(SOCK_DGRAM);
+  KESTREL_RETURN_IF_ERROR(socket);
+  KESTREL_RETURN_IF_ERROR(set_socket_option(*socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes));
+  KESTREL_RETURN_IF_ERROR(bind_socket(*socket, address));
+  return socket;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& context,
+                                                            const Deployment& deployment) {
+  const NodeConfig& node = *deployment.find_node(context.node_id);
+  auto wakeup = WakeupEvent::open();
+  KESTREL_RETURN_IF_ERROR(wakeup);
+  std::unique_ptr<ServingThread> result{new ServingThread{std::move(*wakeup), context.metrics}};
+  KESTREL_RETURN_IF_ERROR(result->open_ports(deployment, node, context.metrics));
+  auto disk = open_posix_disk(node.data_directory / kFeedDirectoryName, {});
+  KESTREL_RETURN_IF_ERROR(disk);
+  result->disk_ = std::move(*disk);
+  FeedStore& store =
+      result->store_.emplace(context, *result->disk_, deployment.feed.retention_bytes);
+  result->requests_.emplace(store, deployment.feed.requests_per_second, context.metrics);
+  result->snapshots_.emplace(store, *result->tcp_server_,
+                             std::bind_front(&ServingThread::is_allowed, result.get()),
+                             context.metrics);
+  result->thread_ = std::jthread{std::bind_front(&ServingThread::run_thread, result.get())};
+  ::pthread_setname_np(result->thread_.native_handle(), "feed-serve");
+  return result;
+}
+
+ServingThread::ServingThread(WakeupEvent wakeup, Metrics& metrics)
+    : wakeup_{std::move(wakeup)},
+      refused_count_{metrics, "feed_refused_requests_total",
+                     "Retransmission requests from outside feed.subscriber_networks"} {}
+
+ServingThread::~ServingThread() {
+  thread_.request_stop();
+  wakeup_.signal();
+}
+
+Result<> ServingThread::open_ports(const Deployment& deployment, const NodeConfig& node,
+                                   Metrics& metrics) {
+  KESTREL_RETURN_IF_ERROR(
+      list_subscriber_networks(deployment).map([&](auto networks) { networks_ = networks; }));
+  const FeedPorts ports = get_feed_ports(deployment, node);
+  const std::string& host = deployment.get_address(node);
+  auto socket = open_port(host, ports.request_port, node.feed_port != 0, open_request_socket);
+  KESTREL_RETURN_IF_ERROR(socket);
+  socket_ = std::move(*socket);
+  auto server = open_port(host, ports.snapshot_port, node.feed_port != 0, [&](const auto& address) {
+    return TcpServer::open(address, SnapshotServer::kMaxConnectionCount, metrics);
+  });
+  KESTREL_RETURN_IF_ERROR(server);
+  tcp_server_ = std::move(*server);
+  tcp_server_->set_limit_source("the snapshot server");
+  return {};
+}
+
+void ServingThread::queue_records(Bytes records, ReplicaRole role) {
+  const std::scoped_lock lock{queue_mutex_};
+  append_bytes(queued_records_, records);
+  queued_role_ = role;
+  if (queued_records_.size() >= kMaxQueuedSize) {
+    is_full_ = true;
+  }
+  if (!records.empty() && std::exchange(is_idle_, false)) {
+    wakeup_.signal();
+  }
+}
+
+FeedPosition ServingThread::get_synced_position() const {
+  const std::uint64_t bits = synced_position_;
+  return {bits >> kMessageNumberBitCount, bits % (std::uint64_t{1} << kMessageNumberBitCount)};
+}
+
+void ServingThread::run_thread(const std::stop_token& stop_token) {
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+  LoopClock clock;
+  for (int input_count = 0; !stop_token.stop_requested();) {
+    std::unique_lock lock{store_mutex_};
+    const MonotonicTime now = clock.read().monotonic;
+    bool is_busy = take_records();
+    bool should_pause = !answer_requests(now);
+    if (tcp_server_->deliver_events(*snapshots_, clock) != BatchStatus::kEmpty &&
+        ++input_count % (kMaxInputCount / 8) == 0) {
+      should_pause = true;
+    }
+    snapshots_->poll(is_current(), now);
+    store_->poll(now);
+    const FeedPosition synced = store_->get_synced_position();
+    synced_position_ = synced.day_number << kMessageNumberBitCount | synced.message_number;
+    is_busy = is_busy || snapshots_->has_clients() || store_->get_archive().has_work();
+    lock.unlock();
+    if (!is_busy) {
+      const std::scoped_lock queue_lock{queue_mutex_};
+      is_idle_ = queued_records_.empty();
+      is_busy = !is_idle_;
+    }
+    if (should_pause) {
+      std::this_thread::sleep_for(kInputPause);
+    }
+    wakeup_.wait_until(now + (is_busy ? kBusyInterval : kIdleInterval), socket_.get(),
+                       tcp_server_->get_descriptor());
+  }
+}
+
+bool ServingThread::take_records() {
+  records_.clear();
+  if (records_.capacity() > kMaxKeptCapacity) {
+    records_.shrink_to_fit();
+  }
+  {
+    const std::scoped_lock lock{queue_mutex_};
+    records_.swap(queued_records_);
+    role_ = queued_role_;
+    is_full_ = false;
+  }
+  store_->add_records(records_);
+  return !records_.empty();
+}
+
+bool ServingThread::answer_requests(MonotonicTime now) {
+  for (int count = 0; count < kMaxInputCount; ++count) {
+    std::array<std::byte, sizeof(MoldHeader) + 1> request{};  // So that a longer one shows.
+    SocketAddress source;
+    socklen_t source_size = sizeof(source.native);
+    const ssize_t size = ::recvfrom(socket_.get(), request.data(), request.size(), 0,
+                                    reinterpret_cast<sockaddr*>(&source.native), &source_size);
+    if (size < 0) {
+      return true;
+    }
+    const std::uint32_t address = ntohl(source.native.sin_addr.s_addr);
+    if (!is_allowed(address) || source.get_port() < kMinSourcePort) {
+      refused_count_.report("ignoring a feed request from {}; see feed.subscriber_networks",
+                            format_socket_address(source));
+      continue;
+    }
+    const Bytes reply =
+        requests_->answer_request(Bytes{request}.first(size), address, is_current(), now);
+    if (!reply.empty()) {
+      ::sendto(socket_.get(), reply.data(), reply.size(), 0, source.get_pointer(), source_size);
+    }
+  }
+  return false;
+}
+
+bool ServingThread::is_allowed(std::uint32_t address) const {
+  return std::ranges::any_of(
+      networks_, [&](const AddressRange& network) { return network.has_address(address); });
+}
+
+}  // namespace kestrel::feed
