@@ -13,6 +13,7 @@
 #include "config/genesis_file.h"
 #include "config/password_key_record.h"
 #include "engine/engine_node.h"
+#include "feed/feed_service.h"
 #include "gateway/gateway.h"
 #include "io/node_runtime.h"
 #include "recovery/generation_record.h"
@@ -53,8 +54,20 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   add_disk_stall_route(runtime);
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
   std::jthread record_thread;
+  std::unique_ptr<feed::FeedService> feed_service;
   if constexpr (std::is_same_v<NodeType, EngineNode>) {
     add_delivery_route(runtime, *node);
+    if (runtime.get_deployment().feed.is_enabled) {
+      // A directory that the replica refuses must stay unchanged.
+      auto service = node->get_replica().check_directory().and_then(
+          [&] { return feed::FeedService::start(runtime); });
+      if (service) {
+        feed_service = std::move(*service);
+        node->set_feed_sink(feed_service->get_sink(), runtime.get_context().metrics);
+      } else {
+        spdlog::error("this replica runs without a feed: {}", service.error().message);
+      }
+    }
   } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
     add_repair_routes(runtime, *node);

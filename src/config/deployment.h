@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "config/feed_config.h"
 #include "core/cluster_config.h"
 #include "core/node_id.h"
 #include "core/result.h"
@@ -40,6 +41,7 @@ struct NodeConfig {
   std::uint16_t udp_port = 0;
   std::uint16_t client_port = 0;  // TCP; gateways only.
   std::uint16_t http_port = 0;
+  std::uint16_t feed_port = 0;  // UDP and TCP; engines only. See get_feed_ports.
   std::optional<int> cpu;  // Of the event loop thread.
   /// Of a gateway's thread for TCP writes, for which orders then do not wait. It is off because
   /// that thread polls; set it where the gateway has a `cpu`. See journal/driver.md.
@@ -52,6 +54,7 @@ struct NodeConfig {
 /// The contents of cluster.toml and its secrets file. Paths are absolute after loading.
 struct Deployment {
   ClusterConfig cluster;
+  FeedConfig feed;
   std::vector<HostConfig> hosts;
   std::vector<NodeConfig> nodes;
   std::vector<int> background_cpus;      // For disk and HTTP threads. Empty means any CPU.

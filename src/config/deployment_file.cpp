@@ -104,6 +104,9 @@ std::string format_config(Deployment& deployment) {
     if (node.id.role != Role::kGateway) {
       std::erase_if(settings, [](const Setting& setting) { return setting.key == "client_port"; });
     }
+    if (node.feed_port == 0) {
+      std::erase_if(settings, [](const Setting& setting) { return setting.key == "feed_port"; });
+    }
     text += "\n[[nodes]]\n" + format_settings(settings);
   }
   return text;

@@ -63,6 +63,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
   auto& channel = deployment.cluster.channel;
   auto& stream = deployment.cluster.stream;
   auto& gateway = deployment.cluster.gateway;
+  auto& feed = deployment.feed;
   return {
       bind_setting("genesis_path", deployment.genesis_path),
       bind_setting("secrets_path", deployment.secrets_path),
@@ -107,6 +108,15 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("stream.ledger_checkpoint_event_count", stream.ledger_checkpoint_event_count, 1,
                    kMaxEventCount),
 
+      bind_setting("feed.enabled", feed.is_enabled),
+      bind_enum("feed.publisher", feed.publisher, {"responder", "all", "standby"}),
+      bind_setting("feed.destinations", feed.destinations),
+      bind_setting("feed.multicast_ttl", feed.multicast_ttl, 0, UINT8_MAX),
+      bind_setting("feed.subscriber_networks", feed.subscriber_networks),
+      bind_setting("feed.requests_per_second", feed.requests_per_second, 10, 1'000'000),
+      bind_setting("feed.retention_bytes", feed.retention_bytes, 1 << 20, kMaxBytes),
+      bind_setting("feed.poll_interval", feed.poll_interval),
+
       bind_setting("gateway.gap_timeout", gateway.gap_timeout),
       bind_setting("gateway.hold_timeout", gateway.hold_timeout),
       bind_setting("gateway.overload_timeout", gateway.overload_timeout),
@@ -139,6 +149,7 @@ Settings bind_node_settings(NodeConfig& node) {
       bind_setting("udp_port", node.udp_port, 1, UINT16_MAX),
       bind_setting("client_port", node.client_port, 0, UINT16_MAX),
       bind_setting("http_port", node.http_port, 1, UINT16_MAX),
+      bind_setting("feed_port", node.feed_port, 0, UINT16_MAX),
       bind_cpu("cpu", node.cpu),
       bind_cpu("egress_cpu", node.egress_cpu),
       bind_enum("idle_mode", node.idle_mode, {"sleep", "yield", "spin"}),

@@ -92,6 +92,10 @@ std::vector<std::string> list_exclusive_resources(const NodeConfig& node) {
   if (node.client_port != 0) {
     resources.push_back(fmt::format("TCP port {}", node.client_port));
   }
+  if (node.feed_port != 0) {
+    resources.push_back(fmt::format("UDP port {}", node.feed_port));
+    resources.push_back(fmt::format("TCP port {}", node.feed_port));
+  }
   for (const auto& path : {node.data_directory, node.marker_path}) {
     if (!path.empty()) {
       resources.push_back("path " + (path / "").lexically_normal().parent_path().string());
@@ -187,6 +191,7 @@ Result<> validate_deployment(const Deployment& deployment) {
   }
   KESTREL_RETURN_IF_ERROR(validate_resources(deployment));
   KESTREL_RETURN_IF_ERROR(validate_multicast(deployment));
+  KESTREL_RETURN_IF_ERROR(validate_feed(deployment));
   KESTREL_RETURN_IF_ERROR(validate_prefix(deployment.shared_memory_prefix));
   return validate_timeouts(deployment.cluster);
 }

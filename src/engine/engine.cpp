@@ -148,6 +148,9 @@ void Engine::load_state(Bytes& checkpoint) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
   }
   orders_.rebuild_indexes();
+  if (feed_.is_recording()) {
+    feed_.write_image(list_displayed_orders());
+  }
   open_order_count_.set(orders_.get_order_count());
 }
 

@@ -28,6 +28,7 @@ class Engine : public Service {
   [[nodiscard]] bool can_leader_defer_apply() const override { return true; }
   [[nodiscard]] bool has_unfinished_command() const override { return steps_.has_queued_steps(); }
   void resume_command() override;
+  [[nodiscard]] bool is_checkpoint_releasable() override { return checkpoint_condition_(); }
   void on_log_time_skipped(std::uint32_t milliseconds) override;
   void on_peer_silent(NodeId peer) override;
   void on_channel_closed(NodeId peer) override;
@@ -44,6 +45,9 @@ class Engine : public Service {
     return matcher_.get_last_match_number();
   }
   [[nodiscard]] FeedWriter& get_feed() { return feed_; }
+  void set_checkpoint_condition(std::function<bool()> condition) {
+    checkpoint_condition_ = std::move(condition);
+  }
   /// Returns the orders that the feed shows, in no particular order. No command is unfinished.
   [[nodiscard]] std::vector<const Order*> list_displayed_orders() const {
     return orders_.list_orders();
@@ -128,6 +132,7 @@ class Engine : public Service {
 
   StampTable stamps_;
   CredentialSequences credentials_;
+  std::function<bool()> checkpoint_condition_ = [] { return true; };
   ByteBuffer deferred_buffer_;
   Bytes deferred_messages_;  // What the unfinished command has yet to apply; in deferred_buffer_.
   MassCanceler canceler_{accounts_, orders_, matcher_, steps_};

@@ -8,6 +8,7 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kMinBufferSize = 256 << 10;
+constexpr std::size_t kMaxKeptBufferSize = 16 << 20;
 
 }  // namespace
 
@@ -63,7 +64,7 @@ void FeedWriter::write_system_event(itch::SystemCode code) {
 }
 
 void FeedWriter::write_image(std::span<const Order* const> orders) {
-  stop_recording();
+  discard_records(end_ - begin_);
   is_recording_ = true;
   const FeedPosition next = next_;
   append_marker(FeedMarker::Kind::kImageStart);
@@ -76,17 +77,16 @@ void FeedWriter::write_image(std::span<const Order* const> orders) {
   }
   next_ = next;
   append_marker(FeedMarker::Kind::kImageEnd);
-}
-
-void FeedWriter::stop_recording() {
-  is_recording_ = false;
-  discard_records(end_ - begin_);
+  image_size_ = end_;
 }
 
 void FeedWriter::discard_records(std::size_t size) {
   begin_ += size;
   if (begin_ == end_) {
     begin_ = end_ = 0;
+    if (buffer_.size() > kMaxKeptBufferSize) [[unlikely]] {
+      buffer_ = ByteBuffer(kMinBufferSize);
+    }
   }
 }
 
@@ -102,7 +102,6 @@ void FeedWriter::load_state(Bytes& checkpoint) {
 }
 
 void FeedWriter::clear_state() {
-  stop_recording();
   next_ = {};
   replaced_ = {};
   directory_.clear();

@@ -99,7 +99,8 @@ class FeedWriter {
   // No result depends on these. Messages are only counted until write_image is called.
   /// Replaces the records with an image of the book, which has `orders`. No command is unfinished.
   void write_image(std::span<const Order* const> orders);
-  void stop_recording();
+  void request_sync() { append_marker(FeedMarker::Kind::kSync); }
+  [[nodiscard]] std::size_t get_image_size() const { return image_size_; }
   [[nodiscard]] bool is_recording() const { return is_recording_; }
   [[nodiscard]] Bytes get_records() const { return {buffer_.data() + begin_, end_ - begin_}; }
   void discard_records(std::size_t size);
@@ -107,7 +108,7 @@ class FeedWriter {
   [[nodiscard]] bool is_empty() const { return !has_session() && !has_added_instruments_; }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  /// Returns to the genesis, and stops recording.
+  /// Returns to the genesis. An image must follow if it is recording.
   void clear_state();
 
  private:
@@ -187,6 +188,7 @@ class FeedWriter {
   ByteBuffer buffer_;  // The records are those from `begin_` to `end_`.
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  std::size_t image_size_ = 0;  // Of the last one.
 };
 
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "core/metrics.h"
+#include "core/time.h"
 #include "feed/chunk.h"
 #include "storage/disk.h"
 

@@ -49,6 +49,9 @@ void FeedStore::add_records(Bytes records) {
 }
 
 void FeedStore::on_marker(const FeedMarker& marker) {
+  if (marker.kind == FeedMarker::Kind::kSync) {
+    return request_sync();
+  }
   is_in_image_ = marker.kind == FeedMarker::Kind::kImageStart;
   if (marker.kind == FeedMarker::Kind::kImageEnd) {
     return;
@@ -86,8 +89,9 @@ void FeedStore::seal_chunk() {
 
 void FeedStore::archive_missing(const Chunk& chunk, std::uint64_t end_number) {
   end_number = std::min(end_number, chunk.get_end().message_number);
-  for (FeedPosition next = chunk.get_first(); const auto hole = archive_.find_hole(next, end_number);
-       next.message_number = hole->end_number) {
+  FeedPosition next = chunk.get_first();
+  while (const auto hole = archive_.find_hole(next, end_number)) {
+    next.message_number = hole->end_number;
     const std::uint64_t missing_count = hole->end_number - hole->first.message_number;
     if (missing_count == chunk.get_count()) {
       return archive_.add_chunk(chunk);

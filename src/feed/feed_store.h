@@ -17,8 +17,6 @@ class FeedStore {
 
   /// `records` holds whole blocks. The first of all starts an image.
   void add_records(Bytes records);
-  /// Makes the messages so far durable. get_synced_position then reaches get_next_position.
-  void request_sync();
   void poll(MonotonicTime now);
 
   /// False before the first session, and within an image.
@@ -48,6 +46,7 @@ class FeedStore {
 
  private:
   void on_marker(const FeedMarker& marker);
+  void request_sync();
   void add_block(Bytes block);
   /// Archives the open chunk, and starts an empty one at `next_`.
   void seal_chunk();

@@ -63,6 +63,9 @@ MonotonicTime Publisher::get_deadline() const {
 }
 
 void Publisher::on_marker(const FeedMarker& marker) {
+  if (marker.kind == FeedMarker::Kind::kSync) {
+    return;
+  }
   send_messages();
   if (marker.kind == FeedMarker::Kind::kSessionStart && can_send()) {
     send_header(MoldHeader::kEndOfSession);

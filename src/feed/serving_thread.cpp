@@ -49,7 +49,7 @@ Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& c
   KESTREL_RETURN_IF_ERROR(wakeup);
   std::unique_ptr<ServingThread> result{new ServingThread{std::move(*wakeup), context.metrics}};
   KESTREL_RETURN_IF_ERROR(result->open_ports(deployment, node, context.metrics));
-  auto disk = open_posix_disk(node.data_directory / kFeedDirectoryName, {});
+  auto disk = open_posix_disk(node.data_directory / "feed", {});
   KESTREL_RETURN_IF_ERROR(disk);
   result->disk_ = std::move(*disk);
   FeedStore& store =

@@ -28,6 +28,7 @@ struct FeedMarker {
     kSessionStart,  // The book is empty. The previous session, if any, has ended.
     kImageStart,    // The following messages have no numbers, and describe the whole book.
     kImageEnd,
+    kSync,  // The earlier messages are to be made durable.
   };
 
   char type = kType;
@@ -60,14 +61,24 @@ inline void append_block(ByteBuffer& blocks, Bytes content) {
   append_bytes(blocks, content);
 }
 
+enum class ReplicaRole : std::uint8_t {
+  kUnavailable,  // It does not serve, so its feed may be far behind.
+  kLeader,       // One that does not respond.
+  kResponder,
+  kStandby,
+};
+
 /// Takes one replica's records. Only the event loop calls it, and no call blocks.
 class FeedSink {
  public:
   virtual ~FeedSink() = default;
 
   /// Takes whole blocks from the start of `records`, as many as fit, and returns their size.
-  /// `is_live` tells whether this replica should send them to the subscribers.
-  [[nodiscard]] virtual std::size_t write_records(Bytes records, bool is_live) = 0;
+  [[nodiscard]] virtual std::size_t write_records(Bytes records, ReplicaRole role) = 0;
+  /// Returns whether subscribers wait for the records of a replica that has `role`.
+  [[nodiscard]] virtual bool is_publishing(ReplicaRole role) const = 0;
+  /// Returns the position of the last kSync marker that has taken effect.
+  [[nodiscard]] virtual FeedPosition get_synced_position() const = 0;
 };
 
 }  // namespace kestrel

@@ -1,4 +1,4 @@
-"""Client for the Kestrel exchange front end. The `soup` and `ouch` modules are its codecs."""
+"""Client for the Kestrel exchange front end. Its codecs are `soup`, `ouch` and `itch`."""
 
 from .client import Client
 from .errors import BackPressureError, ClientError, DecodeError, NotReadyError, StoppedError
@@ -7,6 +7,8 @@ from .events import (
     AccountReady, ConnectionClosed, Event, OrderResolution, RecoveryOutcome, ResolvedState,
     Stopped, StopReason,
 )
+from .feed_receiver import FeedEvent, FeedMessage, FeedReset
+from .market_data import MarketDataClient
 from .messages import (
     Accepted, AccountQueryResponse, Canceled, Executed, MassCancelResponse, Modified, Rejected,
     Replaced, SystemEvent,
@@ -16,8 +18,9 @@ from .values import RejectReason, Side, TimeInForce, format_price, parse_price
 
 __all__ = [
     "Accepted", "AccountQueryResponse", "AccountReady", "BackPressureError", "Canceled", "Client",
-    "ClientError", "ConnectionClosed", "DecodeError", "Event", "Executed", "MassCancelResponse",
-    "Modified", "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected",
-    "Replaced", "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
+    "ClientError", "ConnectionClosed", "DecodeError", "Event", "Executed", "FeedEvent",
+    "FeedMessage", "FeedReset", "MarketDataClient", "MassCancelResponse", "Modified",
+    "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected", "Replaced",
+    "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
     "SystemEvent", "TimeInForce", "UnknownOrderError", "format_price", "parse_price",
 ]

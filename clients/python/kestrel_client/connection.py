@@ -38,6 +38,9 @@ class Connection:
         except OSError as error:
             self._record_error(error)
 
+    def fileno(self) -> int:
+        return self._socket.fileno()
+
     def flush(self) -> None:
         if not self.output:
             return

@@ -10,7 +10,10 @@ class DecodeError(ClientError):
 
 
 class NotReadyError(ClientError):
-    """The account is logging in or failing over. Retry after its AccountReady event."""
+    """The account is logging in or failing over. Retry after its AccountReady event.
+
+    MarketDataClient raises it while a feed is not current.
+    """
 
 
 class BackPressureError(ClientError):

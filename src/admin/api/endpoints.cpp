@@ -147,6 +147,23 @@ std::vector<Endpoint> make_instrument_endpoints() {
   };
 }
 
+std::vector<Endpoint> make_market_endpoints() {
+  return {
+      {"feeds", "List each engine's market data session and addresses", kQuery, list_feeds},
+      {"prices",
+       "List each instrument's best prices and last trade",
+       kQuery,
+       list_prices,
+       {make_flag("partial", "Omit the engines that do not answer, instead of failing")}},
+      {"depth",
+       "Show an instrument's price levels and recent trades",
+       kQuery,
+       show_depth,
+       {{"symbol", Symbol{}, "Instrument symbol", kRequired},
+        {"levels", std::uint32_t{}, "Most levels of each side (default 10)"}}},
+  };
+}
+
 std::vector<Endpoint> make_day_endpoints() {
   return {
       {"end",
@@ -226,6 +243,7 @@ std::vector<EndpointGroup> make_endpoint_groups() {
        make_account_endpoints()},
       {"login", "Manage client credentials", make_login_endpoints()},
       {"instrument", "Manage instruments", make_instrument_endpoints()},
+      {"market", "Show prices and market data feeds", make_market_endpoints()},
       {"day", "End and start trading days", make_day_endpoints()},
       {"action", "Order actions that are delayed or retried", {make_action_time_endpoint()}},
       {"trades", "Export the trade journal", {make_export_endpoint()}},

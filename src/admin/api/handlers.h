@@ -47,6 +47,11 @@ ApiResult<Json> end_day(Call& call);
 ApiResult<Json> start_day(Call& call);
 ApiResult<Json> show_day(Call& call);
 
+// market_queries.cpp
+ApiResult<Json> list_feeds(Call& call);
+ApiResult<Json> list_prices(Call& call);
+ApiResult<Json> show_depth(Call& call);
+
 // issue_time.cpp
 ApiResult<Json> show_action_time(Call& call);
 
