@@ -42,7 +42,7 @@ struct NodeConfig {
   std::uint16_t client_port = 0;  // TCP; gateways only.
   std::uint16_t http_port = 0;
   std::uint16_t feed_port = 0;  // UDP and TCP; engines only. See get_feed_ports.
-  std::optional<int> cpu;  // Of the event loop thread.
+  std::optional<int> cpu;       // Of the event loop thread.
   /// Of a gateway's thread for TCP writes, for which orders then do not wait. It is off because
   /// that thread polls; set it where the gateway has a `cpu`. See journal/driver.md.
   std::optional<int> egress_cpu;

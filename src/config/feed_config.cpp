@@ -44,8 +44,8 @@ std::vector<std::string> split_list(const std::string& text) {
 
 FeedDestination get_default_destination(const Deployment& deployment, EngineId engine_id) {
   const auto group = parse_entry(deployment.multicast_group + ":0", ':');
-  const bool has_ports = deployment.multicast_port != 0 &&
-                         deployment.multicast_port + kMaxEngineCount <= UINT16_MAX;
+  const bool has_ports =
+      deployment.multicast_port != 0 && deployment.multicast_port + kMaxEngineCount <= UINT16_MAX;
   const unsigned first_port = has_ports ? deployment.multicast_port + 1 : kFallbackPort;
   return {group && IN_MULTICAST(group->address) ? group->text : kFallbackGroup,
           static_cast<std::uint16_t>(first_port + to_underlying(engine_id))};

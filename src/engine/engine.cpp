@@ -106,6 +106,14 @@ void Engine::on_log_time_skipped(std::uint32_t milliseconds) {
   }
 }
 
+// So that an engine without input has a feed too.
+void Engine::on_view_started(const ViewGap& gap) {
+  if (!feed_.has_session()) {
+    feed_.set_time(gap.end_wall_time);
+    start_feed_session();
+  }
+}
+
 void Engine::on_peer_silent(NodeId peer) {
   if (peer.role == Role::kGateway) {
     feed_.set_time(channels_.get_entry_time());

@@ -30,6 +30,7 @@ class Engine : public Service {
   void resume_command() override;
   [[nodiscard]] bool is_checkpoint_releasable() override { return checkpoint_condition_(); }
   void on_log_time_skipped(std::uint32_t milliseconds) override;
+  void on_view_started(const ViewGap& gap) override;
   void on_peer_silent(NodeId peer) override;
   void on_channel_closed(NodeId peer) override;
 

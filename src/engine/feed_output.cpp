@@ -38,7 +38,8 @@ void FeedOutput::write_records() {
     writer_.discard_records(sink_.write_records(writer_.get_records(), role));
   }
   min_batch_size_ = sink_.is_publishing(role_) ? 1 : kBatchSize;
-  if (const std::size_t backlog_size = writer_.get_records().size(); backlog_size > 0) [[unlikely]] {
+  if (const std::size_t backlog_size = writer_.get_records().size(); backlog_size > 0)
+      [[unlikely]] {
     deadline_ = now_ + kRetryInterval;
     min_batch_size_ = SIZE_MAX;
     if (backlog_size > max_backlog_size_ + writer_.get_image_size() &&

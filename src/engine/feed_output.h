@@ -39,7 +39,8 @@ class FeedOutput {
     return replica_.is_leader() ? ReplicaRole::kLeader : ReplicaRole::kStandby;
   }
   void write_records();
-  /// A restart repeats only the messages after its checkpoint, so the earlier ones are synced first.
+  /// A restart repeats only the messages after its checkpoint, so the earlier ones are synced
+  /// first.
   [[nodiscard]] bool is_checkpoint_releasable();
 
   Engine& engine_;

@@ -128,12 +128,12 @@ void Archive::poll(MonotonicTime now) {
     return;
   }
   const bool should_sync = synced_count_ < requested_sync_count_;
-  job_ = std::make_shared<Job>(Job{std::exchange(operations_, {}),
-                                   std::exchange(unsynced_names_, {}),
-                                   should_sync ? requested_sync_count_ : 0});
+  job_ =
+      std::make_shared<Job>(Job{std::exchange(operations_, {}), std::exchange(unsynced_names_, {}),
+                                should_sync ? requested_sync_count_ : 0});
   queued_size_ = 0;
-  job_operation_ = disk_.run_task([&disk = disk_, job = job_] { job->result = run_job(disk, *job); },
-                                  DiskQueue::kJournal);
+  job_operation_ = disk_.run_task(
+      [&disk = disk_, job = job_] { job->result = run_job(disk, *job); }, DiskQueue::kJournal);
 }
 
 Result<> Archive::run_job(Disk& disk, Job& job) {
@@ -202,8 +202,10 @@ ByteBuffer Archive::read_encoded(FeedPosition position) {
   }
   ByteBuffer bytes(entry.size);
   // A failure leaves zeros, which fail the checksum.
-  std::ignore = disk_.open_file(format_segment_name(segment->first))
-                    .and_then([&](const auto& file) { return file->read(entry.offset, bytes); });
+  std::ignore =
+      disk_.open_file(format_segment_name(segment->first)).and_then([&](const auto& file) {
+        return file->read(entry.offset, bytes);
+      });
   return bytes;
 }
 

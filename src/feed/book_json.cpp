@@ -82,8 +82,9 @@ void add_quote(Json& object, const std::string& name, const Json& rows) {
 
 Json describe_prices(const MarketBook& book) {
   std::vector<std::array<TopLevels, 2>> sides(book.get_instruments().size());
-  book.visit_orders(
-      [&](const BookOrder& order) { sides[order.locate][order.is_buy ? 0 : 1].add_order(order, 1); });
+  book.visit_orders([&](const BookOrder& order) {
+    sides[order.locate][order.is_buy ? 0 : 1].add_order(order, 1);
+  });
   Json rows = Json::array();
   for (const BookInstrument& instrument : book.get_instruments()) {
     if (instrument.locate != 0) {

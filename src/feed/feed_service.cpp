@@ -77,7 +77,8 @@ void FeedService::add_routes(HttpRouter& router) {
   });
   add_query(kFeedDepthPath, [](const ReceivedRequest& request, FeedStore& store, ReplicaRole) {
     const MarketBook& book = store.get_book();
-    const BookInstrument* const instrument = book.find_instrument(request.get_query_value("symbol"));
+    const BookInstrument* const instrument =
+        book.find_instrument(request.get_query_value("symbol"));
     return instrument == nullptr
                ? make_error_response(404, "the feed has not listed the symbol")
                : make_response(describe_depth(book, *instrument, get_number(request, "levels")));
@@ -97,14 +98,15 @@ HttpResponse FeedService::describe_status(FeedStore& store, ReplicaRole role) co
   std::vector<std::string> destinations;
   std::ranges::transform(publisher_->get_destinations(), std::back_inserter(destinations),
                          format_socket_address);
-  return make_response({{"session", trim_text(store.get_session(next.day_number))},
-                        {"first_message_number", store.find_first_complete_number()},
-                        {"next_message_number", next.message_number},
-                        {"destinations", destinations},
-                        {"interface_address", publisher_->get_interface_address()},
-                        {"request_address", format_socket_address(server_->get_request_address())},
-                        {"snapshot_address", format_socket_address(server_->get_snapshot_address())},
-                        {"is_responder", role == ReplicaRole::kResponder}});
+  return make_response(
+      {{"session", trim_text(store.get_session(next.day_number))},
+       {"first_message_number", store.find_first_complete_number()},
+       {"next_message_number", next.message_number},
+       {"destinations", destinations},
+       {"interface_address", publisher_->get_interface_address()},
+       {"request_address", format_socket_address(server_->get_request_address())},
+       {"snapshot_address", format_socket_address(server_->get_snapshot_address())},
+       {"is_responder", role == ReplicaRole::kResponder}});
 }
 
 void FeedService::run_maintenance(const std::stop_token& stop_token) {
@@ -145,9 +147,9 @@ bool FeedService::repair_archive(const std::stop_token& stop_token) {
     const NodeId own_id = runtime_.get_context().node_id;
     const NodeConfig* const peer = deployment->find_node(
         get_replica(own_id, (own_id.replica_index + request->peer_offset) % kReplicaCount));
-    const std::string target = fmt::format("{}?day={}&message={}", kFeedChunkPath,
-                                           request->position.day_number,
-                                           request->position.message_number);
+    const std::string target =
+        fmt::format("{}?day={}&message={}", kFeedChunkPath, request->position.day_number,
+                    request->position.message_number);
     const std::string reply =
         peer == nullptr
             ? ""

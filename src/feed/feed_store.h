@@ -62,7 +62,7 @@ class FeedStore {
   FeedPosition next_;
   bool is_in_image_ = true;
   bool is_loaded_ = false;
-  Chunk open_chunk_;               // Ends at `next_`.
+  Chunk open_chunk_;                // Ends at `next_`.
   std::list<Chunk> cached_chunks_;  // The most recently used first.
   FeedPosition synced_;
   FeedPosition syncing_;

@@ -55,7 +55,8 @@ PublishingThread::~PublishingThread() {
 }
 
 Result<> PublishingThread::open_send_socket(const Deployment& deployment, const NodeConfig& node) {
-  const auto destinations = list_feed_destinations(deployment, static_cast<EngineId>(node.id.index));
+  const auto destinations =
+      list_feed_destinations(deployment, static_cast<EngineId>(node.id.index));
   KESTREL_RETURN_IF_ERROR(destinations);
   for (const auto& [address, port] : *destinations) {
     destinations_.push_back(parse_socket_address(address, port).value());

@@ -31,8 +31,8 @@ class WakeupEvent {
     const Duration timeout =
         std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0s, 1h);
     const timespec interval{timeout / 1s, (timeout % 1s).count()};
-    if (eventfd_t count = 0;
-        ::ppoll(entries.data(), entries.size(), &interval, nullptr) > 0 && entries[0].revents != 0) {
+    if (eventfd_t count = 0; ::ppoll(entries.data(), entries.size(), &interval, nullptr) > 0 &&
+                             entries[0].revents != 0) {
       ::eventfd_read(descriptor_.get(), &count);
     }
   }

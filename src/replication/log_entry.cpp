@@ -126,7 +126,9 @@ Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previ
   if (previous.is_v1()) {
     state_machine.upgrade_state();
   }
-  ViewGap gap{previous.get_time().log, cursor.get_time().log};
+  ViewGap gap{.start_time = previous.get_time().log,
+              .end_time = cursor.get_time().log,
+              .end_wall_time = cursor.get_time().wall};
   if (gap.get_duration() < replication::GroupClock::kUnknownDowntime) {
     gap.max_elapsed = gap.get_duration();
     gap.min_elapsed =

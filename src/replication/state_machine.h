@@ -29,6 +29,7 @@ struct ViewGap {
   LogTime end_time;
   Duration min_elapsed{};
   Duration max_elapsed = Duration::max();
+  WallTime end_wall_time;  // For timestamps only.
 
   [[nodiscard]] Duration get_duration() const { return end_time - start_time; }
 };

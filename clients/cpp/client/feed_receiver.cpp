@@ -6,7 +6,7 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kRequestTimeout = 30ms;
-constexpr Duration kProbeDelay = 1500ms;  // Exceeds the interval of the feed's heartbeats.
+constexpr Duration kProbeDelay = 1500ms;   // Exceeds the interval of the feed's heartbeats.
 constexpr Duration kPollInterval = 100ms;  // Between probes while no live packet arrives.
 constexpr Duration kGapTimeout = 1s;
 constexpr Duration kSnapshotTimeout = 3s;  // Without input.

@@ -39,8 +39,8 @@ struct FeedOptions {
   bool keeps_levels = true;  // See MarketBook.
 };
 
-/// Keeps one engine's book from its feed: it orders the packets, requests what is missing, and takes
-/// a snapshot at the start and when requests do not catch up. It performs no I/O.
+/// Keeps one engine's book from its feed: it orders the packets, requests what is missing, and
+/// takes a snapshot at the start and when requests do not catch up. It performs no I/O.
 class FeedReceiver {
  public:
   static constexpr Duration kSilenceTimeout = 3s;
@@ -101,7 +101,7 @@ class FeedReceiver {
   MonotonicTime deadline_;
   MonotonicTime retry_time_;                // Of the request or the snapshot.
   MonotonicTime progress_time_;             // When a gap last opened or shrank.
-  MonotonicTime hear_time_;  // Of the last packet that was not behind the book.
+  MonotonicTime hear_time_;                 // Of the last packet that was not behind the book.
   std::optional<MonotonicTime> live_time_;  // Of the last one that was no reply.
 };
 

@@ -53,7 +53,8 @@ class MarketBook {
   /// Without `keeps_levels`, `bids` and `offers` stay empty, and a message costs less.
   explicit MarketBook(bool keeps_levels = true) : keeps_levels_{keeps_levels} {}
 
-  /// Returns false, and changes nothing, if `message` contradicts the book. Ignores an unknown type.
+  /// Returns false, and changes nothing, if `message` contradicts the book. Ignores an unknown
+  /// type.
   [[nodiscard]] bool apply_message(Bytes message);
   /// Starts loading what apply_message will need.
   void prefetch_message(Bytes message) const;

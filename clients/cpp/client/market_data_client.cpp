@@ -69,7 +69,8 @@ class MarketDataClient::Feed final : public FeedTransport {
         receiver_{*this, listener, options} {}
 
   void send_request(std::size_t server_index, Bytes request) override {
-    const sockaddr_in& address = request_addresses_[server_index % request_addresses_.size()].native;
+    const sockaddr_in& address =
+        request_addresses_[server_index % request_addresses_.size()].native;
     ::sendto(request_socket_.get(), request.data(), request.size(), 0,
              reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   }

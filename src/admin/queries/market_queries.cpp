@@ -167,10 +167,10 @@ ApiResult<Json> show_depth(Call& call) {
   if (!engine_id) {
     return make_api_error(kUnknownInstrument, "{}: unknown instrument", trim_text(symbol));
   }
-  Json depth = query_engine(
-      *call.get_cluster().load_current_deployment(), *engine_id,
-      format_target(kFeedDepthPath, {{"symbol", std::string{trim_text(symbol)}},
-                                     {"levels", std::to_string(level_count)}}));
+  Json depth =
+      query_engine(*call.get_cluster().load_current_deployment(), *engine_id,
+                   format_target(kFeedDepthPath, {{"symbol", std::string{trim_text(symbol)}},
+                                                  {"levels", std::to_string(level_count)}}));
   if (!depth.is_object()) {
     return make_unavailable_error(to_underlying(*engine_id));
   }
