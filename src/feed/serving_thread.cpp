@@ -76,7 +76,7 @@ ServingThread::~ServingThread() {
 Result<> ServingThread::open_ports(const Deployment& deployment, const NodeConfig& node,
                                    Metrics& metrics) {
   KESTREL_RETURN_IF_ERROR(
-      list_subscriber_networks(deployment).map([&](auto networks) { networks_ = networks; }));
+      list_subscriber_networks(deployment).map([&](const auto& list) { networks_ = list; }));
   const FeedPorts ports = get_feed_ports(deployment, node);
   const std::string& host = deployment.get_address(node);
   auto socket = open_port(host, ports.request_port, node.feed_port != 0, open_request_socket);

@@ -41,7 +41,7 @@ std::vector<FeedReplica> fetch_replicas(const Deployment& deployment, EngineId e
   for (std::size_t index = 0; index < replicas.size(); ++index) {
     replicas[index].status = statuses[index].get();
   }
-  std::ranges::stable_sort(replicas, std::greater{}, [](const FeedReplica& replica) {
+  std::ranges::sort(replicas, std::greater{}, [](const FeedReplica& replica) {
     const Json status = replica.status.is_object() ? replica.status : Json::object();
     return std::tuple{status.value("session", ""), status.value("is_responder", false),
                       status.value("next_message_number", std::uint64_t{0})};
@@ -60,11 +60,10 @@ Json query_engine(const Deployment& deployment, EngineId engine_id, const std::s
 /// Returns `query(deployment, engine_id)` of each engine. They run in parallel.
 std::vector<Json> query_engines(Call& call, auto query) {
   const auto deployment = call.get_cluster().load_current_deployment();
-  std::vector<std::future<Json>> futures;
-  for (std::size_t index = 0; index < deployment->count_nodes(Role::kEngine) / kReplicaCount;
-       ++index) {
-    futures.push_back(std::async(std::launch::async, query, std::cref(*deployment),
-                                 static_cast<EngineId>(index)));
+  std::vector<std::future<Json>> futures(deployment->count_nodes(Role::kEngine) / kReplicaCount);
+  for (std::size_t index = 0; index < futures.size(); ++index) {
+    futures[index] =
+        std::async(std::launch::async, query, std::cref(*deployment), static_cast<EngineId>(index));
   }
   std::vector<Json> results(futures.size());
   std::ranges::transform(futures, results.begin(), [](auto& future) { return future.get(); });
@@ -89,11 +88,13 @@ Json describe_feed(const Deployment& deployment, EngineId engine_id) {
   }
   // A replica that is still copying the session's start from its peers comes later.
   const Json newest = replicas[0].status;
-  std::ranges::stable_sort(replicas, {}, [&](const FeedReplica& replica) {
+  const auto get_first_number = [&](const FeedReplica& replica) {
     return replica.status.is_object() && replica.status["session"] == newest["session"]
                ? replica.status["first_message_number"].get<std::uint64_t>()
                : UINT64_MAX;
-  });
+  };
+  const auto most_complete = std::ranges::min_element(replicas, {}, get_first_number);
+  std::rotate(replicas.begin(), most_complete, most_complete + 1);
   Json feed{{"engine", to_underlying(engine_id)}};
   feed.update(replicas[0].status);
   feed.erase("is_responder");
