@@ -91,3 +91,22 @@ before a close shorter than d. A client whose clock is d behind, and which react
 for an order of today. So one of the two gets a wrong answer or a refusal, and the adapter now refuses. Likewise, an order from
 before the close and before a backward step has the same TransactTime as one from after both. Only the 120 s margin separates those,
 and a clock that steps back by more than a whole close does not justify it.
+
+## The day's age
+
+The gateway's answer was still its wall clock less a wall time: its own from the open, or the sequencer's
+([fix-gateway-clock](bugs/fix-gateway-clock.md)). Too high an age admits an old resend. Too low an age refuses a valid one, and beyond
+1 s it can free the ClOrdID of a live order if the adapter has also lost its state. So a bound is not enough.
+
+| Option | Result |
+|---|---|
+| The time since the gateway first saw the day | Never too high, but too low by hours after a gateway's restart |
+| The age in each status reply of the stream | A backup's log time can be an hour ahead before it applies a view's first entry, so only a leader could answer, and a login could precede its answer. Not built |
+| **The age in each login reply, in log time** | Chosen. It is replicated output, and precedes every session |
+
+After all sequencer replicas were down, or in a new generation, no monotonic clock spans the gap. The age is then the difference of two
+readings of the wall clock that the replicas choose by vote. Omitting the gap would refuse the resends that
+`test_order_of_today_is_not_stale_after_the_gateways_restart` requires to enter.
+
+Other comparisons of two hosts' wall clocks were searched for. A fence reply's commit time is clamped to the round trip, request ids
+have days of margin, and the rest are metrics.

@@ -44,6 +44,7 @@ enum class SectionTag : std::uint32_t {
   kActionTimes,
   kAwaitedBounds,
   kKillAuditRows,
+  kDayClock,
   // Of an engine, since 0.4.0.
   kFeed = 110,
 };
@@ -73,6 +74,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kStream:
     case SectionTag::kLoginRecords:
     case SectionTag::kActionTimes:
+    case SectionTag::kDayClock:
     case SectionTag::kAwaitedBounds:
     case SectionTag::kKillAuditRows:
       return 1;

@@ -283,7 +283,10 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
         ownership_.on_acquire_reply(reply);
         order_id_lookups_.on_acquire_reply(reply);
       },
-      [this](const ConditionalLoginReply& reply) { ownership_.on_login_reply(reply); },
+      [this](const ConditionalLoginReply& reply) {
+        context_.day.on_day_age(reply.day_age, now_.monotonic);
+        ownership_.on_login_reply(reply);
+      },
       [this](const WithdrawalRequest& request) { withdrawals_.on_request(request); },
       [this](const AdminReply& reply) { withdrawals_.on_reply(reply); },
       [](const TokenAcquireReply&) {});  // Only an earlier release's log produces it.
@@ -336,7 +339,7 @@ void Gateway::on_control_event(const StreamEvent& event) {
 
 // Sessions are last, because the start of day waits for the orders that start_day marks.
 void Gateway::on_market_changed(const StreamEvent& event) {
-  context_.day.on_market_changed(event.sequence, now_.wall);
+  context_.day.on_market_changed(event.sequence, now_.monotonic);
   for (EngineLink& engine : engines_) {
     engine.confirm_day(context_.day.get_number());
   }

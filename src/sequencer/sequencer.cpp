@@ -34,7 +34,9 @@ Result<> Sequencer::check_engine_messages(Bytes messages) const {
 void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   command_peer_ = peer;
   command_time_ = time;
+  const std::uint32_t day_number = state_.get_market().day_number;
   apply_messages(messages);
+  record_day_start(day_number);
   deferred_buffer_.assign(messages.begin(), messages.end());
   deferred_messages_ = deferred_buffer_;
 }
@@ -63,14 +65,24 @@ void Sequencer::repeat_added_instruments() {
 void Sequencer::on_view_started(const ViewGap& gap) {
   if (rule_version_ >= RuleVersion::kRelease040) {
     admin_.on_view_started(gap);
+    day_clock_.on_view_started(gap);
   } else {
     grants_.get_last_logins().on_view_started(gap.get_duration());
   }
 }
 
 void Sequencer::resume_command() {
+  const std::uint32_t day_number = state_.get_market().day_number;
   admin_.resume_request();
   apply_messages(deferred_messages_);
+  record_day_start(day_number);
+}
+
+void Sequencer::record_day_start(std::uint32_t previous_day_number) {
+  if (state_.get_market().day_number != previous_day_number &&
+      rule_version_ >= RuleVersion::kRelease040) [[unlikely]] {
+    day_clock_.on_day_started(command_time_.log);
+  }
 }
 
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
@@ -78,6 +90,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   grants_.save_state(checkpoint);
   save_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.save_state(checkpoint);
+  save_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
@@ -86,6 +99,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   grants_.load_state(checkpoint);
   load_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.load_state(checkpoint);
+  load_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
 }
 
 void Sequencer::load_v1_state(Bytes& checkpoint) {
@@ -140,7 +154,11 @@ void Sequencer::on_message(NodeId gateway, const AcquireRequest& request) {
 }
 
 void Sequencer::on_message(NodeId gateway, const ConditionalLoginRequest& request) {
-  channels_.send_message(gateway, grants_.decide_login(GatewayId{gateway.index}, request));
+  ConditionalLoginReply reply = grants_.decide_login(GatewayId{gateway.index}, request);
+  reply.day_age = {.day_number = state_.get_market().day_number,
+                   .min_age = day_clock_.compute_age(command_time_.log),
+                   .entry_time = command_time_.wall};
+  channels_.send_message(gateway, reply);
 }
 
 void Sequencer::on_message(NodeId gateway, const RenewalRequest& request) {

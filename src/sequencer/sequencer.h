@@ -5,6 +5,7 @@
 #include "channel/service.h"
 #include "sequencer/account_grants.h"
 #include "sequencer/admin_processor.h"
+#include "sequencer/day_clock.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/suspended_owners.h"
 
@@ -43,6 +44,7 @@ class Sequencer final : public Service {
 
  private:
   void repeat_added_instruments();
+  void record_day_start(std::uint32_t previous_day_number);
   void apply_messages(Bytes& messages);
   void dispatch_message(NodeId peer, Bytes message);
   // One for each of GatewayToSequencer and EngineToSequencer.
@@ -64,6 +66,7 @@ class Sequencer final : public Service {
   SuspendedOwners suspended_owners_;
   AccountGrants grants_;
   AdminProcessor admin_;
+  DayClock day_clock_;
   NodeId command_peer_;
   EntryTime command_time_;
   ByteBuffer deferred_buffer_;  // The messages of this command that follow an unfinished request.

@@ -37,6 +37,14 @@ struct ConditionalLoginRequest {
   std::uint64_t number = 0;        // Rises with each login of `run`.
 };
 
+/// The age of a trading day, as the sequencer knew it at a log entry.
+struct DayAge {
+  std::uint32_t day_number = 0;
+  std::uint32_t padding = 0;
+  Duration min_age{};   // See DayClock. If it is 0, the age is `entry_time` less MarketOpen::time.
+  WallTime entry_time;  // Like MarketOpen::time, by the clock that the sequencer's replicas chose.
+};
+
 /// `acquire.status` is kOk or kAccountKilled if the login has taken the account. Otherwise it is
 /// kConflict, kStaleEpoch or kUnknownAccount, and nothing has changed.
 struct ConditionalLoginReply {
@@ -45,6 +53,7 @@ struct ConditionalLoginReply {
   LoginOrdinal ordinal{};  // Of the account's last login, which is this one if it took the account.
   Epoch prior_epoch{};     // If it took the account: no other client has had a later epoch.
   AcquireReply acquire;
+  DayAge day_age;
 };
 
 /// Returns whether the login that got `reply` is now its account's last.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "stream/client/stream_subscriber.h"
+#include "wire/login_messages.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::gateway {
@@ -33,13 +34,20 @@ class MarketDay {
   explicit MarketDay(const StreamSubscriber& stream) : stream_{stream} {}
 
   /// The stream has applied the kMarketChanged event with `sequence`.
-  void on_market_changed(Sequence sequence, WallTime now) {
+  void on_market_changed(Sequence sequence, MonotonicTime now) {
     if (const auto start_sequence = find_start_sequence()) {
       start_sequences_[get_number()] = *start_sequence;
     }
-    // Before its first join, the stream may deliver events of any age.
-    if (get_day().start_sequence == sequence && stream_.is_ready()) {
-      last_start_ = {get_number(), now};
+    if (get_day().start_sequence == sequence) {
+      limit_start_time(get_number(), now);
+    }
+  }
+  /// Every session starts with one of these, so the start is known of each day that a client sees.
+  void on_day_age(const DayAge& age, MonotonicTime now) {
+    if (age.min_age > Duration{}) {
+      limit_start_time(age.day_number, now - age.min_age);
+    } else {
+      unmeasured_age_ = {age, now};
     }
   }
 
@@ -52,9 +60,18 @@ class MarketDay {
   [[nodiscard]] std::optional<Sequence> find_start_sequence() const {
     return get_day().is_start_omitted() ? std::nullopt : get_day().start_sequence;
   }
-  /// Returns when this gateway applied the start, or else the time in the event.
-  [[nodiscard]] WallTime get_start_time() const {
-    return last_start_.first == get_number() ? last_start_.second : get_day().start_time;
+  /// Returns `now` less the day's age, on which no offset or step of this host's wall clock has an
+  /// effect. A delay makes the result later. Returns WallTime{} if no event has the start's time.
+  [[nodiscard]] WallTime get_start_time(ClockReading now) const {
+    if (get_day().start_time == WallTime{}) {
+      return {};
+    }
+    const auto entry = start_times_.find(get_number());
+    MonotonicTime start_time = entry == start_times_.end() ? now.monotonic : entry->second;
+    if (const auto& [age, time] = unmeasured_age_; age.day_number == get_number()) {
+      start_time = std::min(start_time, time - (age.entry_time - get_day().start_time));
+    }
+    return now.wall - (now.monotonic - start_time);
   }
   /// Returns whether an earlier generation started the day.
   [[nodiscard]] bool is_inherited() const {
@@ -73,12 +90,17 @@ class MarketDay {
   }
 
  private:
+  void limit_start_time(std::uint32_t day_number, MonotonicTime latest_time) {
+    MonotonicTime& time = start_times_.try_emplace(day_number, latest_time).first->second;
+    time = std::min(time, latest_time);
+  }
   MarketState get_state() const { return stream_.get_reference_data().get_market_state(); }
   const TradingDay& get_day() const { return stream_.get_trading_day(); }
 
   const StreamSubscriber& stream_;
-  std::map<std::uint32_t, Sequence> start_sequences_;  // By day number.
-  std::pair<std::uint32_t, WallTime> last_start_;
+  std::map<std::uint32_t, Sequence> start_sequences_;   // By day number.
+  std::map<std::uint32_t, MonotonicTime> start_times_;  // Likewise; upper bounds.
+  std::pair<DayAge, MonotonicTime> unmeasured_age_;  // The last without `min_age`, and its arrival.
 };
 
 }  // namespace kestrel::gateway

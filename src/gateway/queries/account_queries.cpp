@@ -352,7 +352,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   }
   if (request.is_restated || request.is_balance_query) {
     response.trading_day = context_.day.get_number();
-    response.day_start_time = context_.day.get_start_time().time_since_epoch().count();
+    response.day_start_time = context_.day.get_start_time(context_.now).time_since_epoch().count();
   }
   if (request.is_balance_query) {
     add_balance(account, response);

@@ -57,17 +57,18 @@ std::string describe_report(const ouch::AccountQueryResponse& report) {
 
 TestClient::TestClient(TestCluster& cluster, std::uint16_t gateway_index, TestSocket socket)
     : cluster_{cluster},
+      process_{cluster.get_gateway(gateway_index)},
       gateway_{dynamic_cast<ConnectionHandler&>(*cluster.get_gateway(gateway_index).node)},
       connection_id_{
           static_cast<ConnectionId>(cluster.get_gateway(gateway_index).connections.sockets.size())},
       socket_{
           cluster.get_gateway(gateway_index).connections.sockets.emplace_back(std::move(socket))} {
-  gateway_.on_connect(connection_id_, cluster_.get_time());
+  gateway_.on_connect(connection_id_, cluster_.read_clocks(process_));
 }
 
 void TestClient::send_bytes(Bytes bytes) {
   ASSERT_FALSE(socket_.is_closed);
-  gateway_.on_data(connection_id_, bytes, cluster_.get_time());
+  gateway_.on_data(connection_id_, bytes, cluster_.read_clocks(process_));
 }
 
 void TestClient::send_login(const soup::LoginRequest& request) {
@@ -78,7 +79,7 @@ void TestClient::send_login(const soup::LoginRequest& request) {
 
 void TestClient::disconnect() {
   socket_.is_closed = true;
-  gateway_.on_disconnect(connection_id_, cluster_.get_time());
+  gateway_.on_disconnect(connection_id_, cluster_.read_clocks(process_));
 }
 
 Packets TestClient::receive_packets(Duration duration) {

@@ -50,6 +50,7 @@ class TestClient {
   std::string describe_packet(const soup::Packet& packet);
 
   TestCluster& cluster_;
+  const TestCluster::Process& process_;
   ConnectionHandler& gateway_;
   ConnectionId connection_id_;
   TestSocket& socket_;

@@ -64,11 +64,22 @@ void TestCluster::restart_replicas(Role role, Duration downtime) {
   run_for(downtime);
   for (auto& [node_id, process] : processes_) {
     if (node_id.role == role) {
-      process.context.emplace(NodeContext{node_id, process.context->nonce + 1, config_, genesis_,
-                                          process.transport, restarted_metrics_.emplace_back()});
+      renew_context(node_id, process);
       process.node = std::make_unique<ReplicaNode>(*process.context, process.disk);
     }
   }
+}
+
+void TestCluster::renew_context(NodeId node_id, Process& process) {
+  process.context.emplace(NodeContext{node_id, process.context->nonce + 1, config_, genesis_,
+                                      process.transport, restarted_metrics_.emplace_back()});
+}
+
+void TestCluster::restart_gateway(std::uint16_t index) {
+  Process& gateway = get_gateway(index);
+  gateway.node.reset();
+  renew_context(make_gateway_node(GatewayId{index}), gateway);
+  gateway.node = std::make_unique<Gateway>(*gateway.context, gateway.connections);
 }
 
 void TestCluster::restart_engines(Duration downtime) {
@@ -114,9 +125,9 @@ void TestCluster::run_step() {
   admin_channel_->on_poll(now_);
   for (auto& [node_id, process] : processes_) {
     if (process.node) {
-      process.node->on_poll(now_);
+      process.node->on_poll(read_clocks(process));
       if (!process.is_flush_paused) {
-        process.node->on_flush(now_);
+        process.node->on_flush(read_clocks(process));
       }
     }
     for (RecordedDatagram& datagram : process.transport.take_datagrams()) {
@@ -142,8 +153,8 @@ void TestCluster::route_packet(const Packet& packet) {
     delayed_packets_.push_back(packet);
   } else if (destination.role == Role::kAdmin) {
     on_admin_datagram({packet.source, kind, payload});
-  } else if (const auto& node = processes_.at(destination).node) {
-    node->on_datagram({packet.source, kind, payload}, now_);
+  } else if (const Process& process = processes_.at(destination); process.node) {
+    process.node->on_datagram({packet.source, kind, payload}, read_clocks(process));
   }
 }
 

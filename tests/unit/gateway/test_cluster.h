@@ -59,6 +59,7 @@ class TestCluster {
     TestSockets connections;
     std::optional<NodeContext> context;
     std::unique_ptr<Node> node;
+    Duration wall_clock_offset{};
     bool is_flush_paused = false;  // As in a gateway whose other sessions use up each flush.
   };
 
@@ -68,6 +69,7 @@ class TestCluster {
   /// Crashes every engine replica, and starts new processes after `downtime`.
   void restart_engines(Duration downtime);
   void restart_sequencers(Duration downtime);
+  void restart_gateway(std::uint16_t index);
   void step_wall_clock(Duration step) { now_.wall += step; }
 
   /// Matching datagrams are lost.
@@ -85,6 +87,9 @@ class TestCluster {
     return processes_.at(make_gateway_node(GatewayId{index}));
   }
   [[nodiscard]] ClockReading get_time() const { return now_; }
+  [[nodiscard]] ClockReading read_clocks(const Process& process) const {
+    return {now_.monotonic, now_.wall + process.wall_clock_offset};
+  }
 
  private:
   struct Packet {
@@ -95,6 +100,7 @@ class TestCluster {
   Process& add_process(NodeId node_id);
   template <typename ReplicaNode>
   void restart_replicas(Role role, Duration downtime);
+  void renew_context(NodeId node_id, Process& process);
   void run_step();
   void route_packet(const Packet& packet);
   void on_admin_datagram(const Datagram& datagram);
