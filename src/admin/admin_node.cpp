@@ -98,7 +98,7 @@ void AdminNode::on_poll(ClockReading now) {
 // Half of the capacity is reserved for the kill switch. A request that waits for an engine has
 // none.
 bool AdminNode::has_capacity(const AdminRequest& request) const {
-  const std::size_t divisor = request.event.type == EventType::kAccountKilled ? 1 : 2;
+  const std::size_t divisor = is_kill(request.event) ? 1 : 2;
   return uncommitted_count_ < kMaxPendingCount / divisor &&
          channel_.get_unconfirmed_bytes() < kMaxUnconfirmedBytes / divisor;
 }

@@ -24,8 +24,12 @@ Json describe_report(const TradeReport& report) {
 
 Json describe_transfer(const StreamEvent& event) {
   const auto transfer = event.get_body<Transfer>();
-  return {{"amount", format_money(transfer.amount)},
+  Json result{{"amount", format_money(transfer.amount)},
           {"request_key", format_request_key(transfer.request_id)}};
+  if (const auto move = event.get_body<CreditMove>(); event.type == EventType::kWithdrawal && move.has_recipient) {
+    result["to_account_id"] = move.recipient_id;
+  }
+  return result;
 }
 
 Json describe_epoch_change(const StreamEvent& event) {
@@ -66,6 +70,20 @@ struct BodyDescriber {
   Json operator()(const Credential& body) const { return describe_credential(body); }
   Json operator()(const AccountBinding& body) const { return describe_binding(body); }
   Json operator()(MarketState body) const { return describe_market(body); }
+  Json operator()(const BalanceChange& body) const {
+    return {{"balance", format_money(body.balance)}, {"difference", format_money(body.difference)}};
+  }
+  Json operator()(ExposureMode body) const { return {{"mode", get_mode_name(body)}}; }
+  Json operator()(const FirmAssignment& body) const { return {{"firm", trim_text(body.firm_name)}}; }
+  Json operator()(const PositionLimit& body) const { return describe_position_limit(body); }
+  Json operator()(const InstrumentLimits& body) const {
+    return {{"symbol", trim_text(body.symbol)}, {"max_order_quantity", body.max_order_quantity},
+            {"max_order_notional", format_money(body.max_order_notional)}};
+  }
+  Json operator()(const AccountAmount& body) const {
+    return {{"account_id", body.account_id}, {"amount", body.has_amount ? Json(format_money(body.amount)) : Json()}};
+  }
+  Json operator()(const FirmChange& body) const { return describe_firm(body.firm); }
 
   const StreamEvent& event;
 };
@@ -120,6 +138,24 @@ Json describe_limits(const AccountLimits& limits) {
       {"max_open_orders", limits.max_open_orders},
       {"max_messages_per_second", limits.max_messages_per_second},
       {"self_trade_prevention", kSelfTradeModes.at(to_underlying(limits.self_trade_prevention))}};
+}
+
+Json describe_position_limit(const PositionLimit& limit) {
+  const auto describe_quantity = [](std::uint32_t quantity) {
+    return quantity == PositionLimit::kUnlimited ? Json() : Json(quantity);
+  };
+  return {{"account_id", limit.account_id},
+          {"symbol", limit.symbol == Symbol{} ? Json() : Json(trim_text(limit.symbol))},
+          {"max_long", describe_quantity(limit.max_long)},
+          {"max_short", describe_quantity(limit.max_short)}};
+}
+
+Json describe_firm(const Firm& firm) {
+  const char* const blocked_state = firm.is_killed ? "killed" : "suspended";
+  return {{"name", trim_text(firm.name)},
+          {"state", firm.is_blocked() ? blocked_state : "active"},
+          {"limit", firm.limit == Money{} ? Json() : Json(format_money(firm.limit))},
+          {"warning_percent", firm.get_warning_percent()}};
 }
 
 Json describe_instrument(const Instrument& instrument) {

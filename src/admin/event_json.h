@@ -20,9 +20,16 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] std::string_view get_side_name(Side side);
 [[nodiscard]] std::string_view get_liquidity_name(Liquidity liquidity);
 
+inline constexpr std::array<std::string_view, 2> kExposureModeNames{"gross", "net"};
+[[nodiscard]] inline std::string_view get_mode_name(ExposureMode mode) {
+  return to_underlying(mode) < kExposureModeNames.size() ? kExposureModeNames[to_underlying(mode)] : "unknown";
+}
+
 /// Returns the node name, or null for kNoGateway.
 [[nodiscard]] Json describe_gateway(GatewayId gateway_id);
 [[nodiscard]] Json describe_limits(const AccountLimits& limits);
+[[nodiscard]] Json describe_position_limit(const PositionLimit& limit);
+[[nodiscard]] Json describe_firm(const Firm& firm);
 [[nodiscard]] Json describe_instrument(const Instrument& instrument);
 /// Omits the password hash.
 [[nodiscard]] Json describe_credential(const Credential& credential);

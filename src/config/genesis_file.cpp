@@ -15,11 +15,12 @@ namespace {
 // completed requests, the filter, the instruments, the accounts and the logins. The ids that an
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
-// ancestor generations. Version 6 appends the day's start time. A genesis is written in the oldest
+// ancestor generations. Version 6 appends the day's start time, and version 7 a count and the reference events. A genesis is written in the oldest
 // version from 4 that holds it, so that its fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 6;
+constexpr std::uint64_t kFormatVersion = 7;
+constexpr std::uint64_t kEventlessFormatVersion = 6;
 constexpr std::uint64_t kUntimedFormatVersion = 5;
 constexpr std::uint64_t kUncountedFormatVersion = 4;
 constexpr std::uint64_t kOldestFormatVersion = 3;
@@ -138,15 +139,22 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, std::as_bytes(std::span{genesis.execution_totals}));
     append_raw(body, std::as_bytes(std::span{genesis.empty_ancestor_generations}));
   }
-  if (genesis.day_start_time != WallTime{}) {
+  if (genesis.day_start_time != WallTime{} || !genesis.reference_events.empty()) {
     append_raw(body, to_bytes(genesis.day_start_time));
+  }
+  if (!genesis.reference_events.empty()) {
+    append_raw(body, to_bytes(get_count(genesis.reference_events)));
+    append_raw(body, std::as_bytes(std::span{genesis.reference_events}));
   }
   return body;
 }
 
 std::uint64_t select_format_version(const Genesis& genesis) {
-  if (genesis.day_start_time != WallTime{}) {
+  if (!genesis.reference_events.empty()) {
     return kFormatVersion;
+  }
+  if (genesis.day_start_time != WallTime{}) {
+    return kEventlessFormatVersion;
   }
   return genesis.first_counted_generation ? kUntimedFormatVersion : kUncountedFormatVersion;
 }
@@ -167,7 +175,8 @@ class BodyDecoder {
       : bytes_{body},
         is_version_3_{version == 3},
         has_totals_{version > kUncountedFormatVersion},
-        has_day_start_time_{version > kUntimedFormatVersion} {}
+        has_day_start_time_{version > kUntimedFormatVersion},
+ has_events_{version > kEventlessFormatVersion} {}
 
   bool decode_body(Genesis& genesis) {
     BodyHeader header;
@@ -186,7 +195,7 @@ class BodyDecoder {
            consume_elements(header.instrument_count, genesis.instruments) &&
            consume_elements(header.account_count, genesis.accounts) &&
            consume_elements(header.login_count, genesis.logins) && consume_totals(genesis) &&
-           (!has_day_start_time_ || consume_element(genesis.day_start_time)) && bytes_.empty();
+           (!has_day_start_time_ || consume_element(genesis.day_start_time)) && (!has_events_ || consume_events(genesis)) && bytes_.empty();
   }
 
  private:
@@ -258,10 +267,16 @@ class BodyDecoder {
            consume_elements(header.empty_ancestor_count, genesis.empty_ancestor_generations);
   }
 
+  bool consume_events(Genesis& genesis) {
+    std::uint32_t count = 0;
+    return consume_element(count) && consume_elements(count, genesis.reference_events);
+  }
+
   Bytes bytes_;
   bool is_version_3_;
   bool has_totals_;
   bool has_day_start_time_;
+  bool has_events_;
 };
 
 struct GenesisFile {

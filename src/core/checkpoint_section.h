@@ -47,6 +47,8 @@ enum class SectionTag : std::uint32_t {
   kDayClock,
   // Of an engine, since 0.4.0.
   kFeed = 110,
+  kInstrumentControls = 130,  // Of an engine.
+  kUsageMeasurements = 140,   // Of the sequencer.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -77,6 +79,8 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kDayClock:
     case SectionTag::kAwaitedBounds:
     case SectionTag::kKillAuditRows:
+    case SectionTag::kInstrumentControls:
+    case SectionTag::kUsageMeasurements:
       return 1;
   }
   return 0;

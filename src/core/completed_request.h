@@ -34,6 +34,13 @@ enum class RequestStatus : std::uint8_t {
   kRepeatedDayStart,
   kConflict,    // See ConditionalLoginRequest.
   kSuperseded,  // An action with a later issue time has changed the same setting.
+  kGenerationTooOld = 40,  // See ExchangeState::supports_net_mode.
+  kUnknownFirm = 48,
+  kFirmExists = 49,
+  kFirmLimitExceeded = 50,
+  kFirmMismatch = 51,  // The accounts of a login or of a credit move must share a firm.
+  kFirmBlocked = 52,
+  kDefaultFirmLimit = 53,
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

@@ -58,6 +58,8 @@ enum class RejectReason : std::uint16_t {
   kExpired = 0x10C,         // The engine did not log the order within its deadline.
   kStaleControl = 0x10D,    // The order was checked before a newer control or market open.
   kOutcomeUnknown = 0x10E,  // The resend of an order that is not live, but may have executed.
+  kPositionLimit = 0x120,
+  kFirmSuspended = 0x128,
 };
 
 [[nodiscard]] constexpr bool is_buy(Side side) { return side == Side::kBuy; }

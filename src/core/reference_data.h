@@ -55,12 +55,21 @@ inline constexpr FirmId kDefaultFirm{0};
 
 struct Firm {
   FirmName name = *pad_text<FirmName>("default");
-  Money limit;  // Of the sum of its accounts' balances; 0 for none.
+  Money limit;  // Of the sum of its accounts' credit; 0 for none. See compute_credit.
   FirmId id = kDefaultFirm;
   Flag is_killed = false;
-  std::array<std::uint8_t, 5> padding{};
+  Flag is_suspended = false;
+  std::uint8_t warning_percent = 0;  // Of a balance or of `limit`. 0 selects the default.
+  std::array<std::uint8_t, 3> padding{};
 
   bool operator==(const Firm&) const = default;
+
+  /// Returns whether its accounts' Enters and Replaces are refused.
+  [[nodiscard]] bool is_blocked() const { return is_killed || is_suspended; }
+  [[nodiscard]] std::uint8_t get_warning_percent() const {
+    constexpr std::uint8_t kDefaultWarningPercent = 80;
+    return warning_percent == 0 ? kDefaultWarningPercent : warning_percent;
+  }
 };
 
 using PasswordHash = std::array<std::uint8_t, 32>;  // Keyed BLAKE2b.
@@ -119,6 +128,15 @@ struct ExecutionTotal {
   Epoch last_epoch{};        // The account's epoch after that event.
 };
 
+/// The type and body of a reference event of an earlier generation that still has an effect.
+struct GenesisEvent {
+  std::uint8_t type = 0;
+  std::array<std::uint8_t, 7> padding{};
+  std::array<std::byte, 40> body{};
+
+  bool operator==(const GenesisEvent&) const = default;
+};
+
 /// The state before the first stream event of a generation. Every node starts from an equal copy.
 struct Genesis {
   std::uint8_t generation = 0;
@@ -141,6 +159,8 @@ struct Genesis {
   /// The earlier generations that have no valid event, but were not skipped: this genesis derives
   /// from theirs. Ascending. Has none that a release without `first_counted_generation` ended.
   std::vector<std::uint8_t> empty_ancestor_generations;
+  /// The reference data that has no member here. Requires `first_counted_generation`.
+  std::vector<GenesisEvent> reference_events;
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };

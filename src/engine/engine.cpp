@@ -138,6 +138,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kOrders, orders_);
   save_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
   save_optional_section(checkpoint, SectionTag::kFeed, feed_);
+  save_optional_section(checkpoint, SectionTag::kInstrumentControls, stamps_.get_instrument_controls());
 }
 
 void Engine::load_state(Bytes& checkpoint) {
@@ -151,6 +152,7 @@ void Engine::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
   feed_.clear_state();
   std::ignore = try_load_section(checkpoint, SectionTag::kFeed, feed_);
+  load_optional_section(checkpoint, SectionTag::kInstrumentControls, stamps_.get_instrument_controls());
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
@@ -173,7 +175,8 @@ Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {
   if (index == kNoAccountIndex) {
     return {};
   }
-  return {accounts_.read_account(index).net_reserved, orders_.get_account_orders(index).count};
+  const EngineAccount& account = accounts_.read_account(index);
+  return {account.net_reserved, orders_.get_account_orders(index).count, account.side_counters[1], account.side_counters[0]};
 }
 
 inline AccountIndex Engine::get_account_index(AccountId account_id) {
@@ -207,7 +210,7 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
 Bytes Engine::apply_next_command(Bytes messages) {
   const Bytes message = consume_message(messages);
   const bool is_known = SequencerToEngine::visit_message(
-      message, [&](const EngineCommand& command) { on_command(command.event); });
+      message, [&](const auto& command) { on_command(command); });
   KESTREL_ASSERT(is_known, "a peer sent message type {}", get_message_type(message));
   return messages;
 }
@@ -361,7 +364,7 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
     expired_count_.add();
     return RejectReason::kExpired;
   }
-  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index)) [[unlikely]] {
+  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index, instrument_id)) [[unlikely]] {
     stale_control_count_.add();
     return RejectReason::kStaleControl;
   }
@@ -530,8 +533,17 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kLimitsChanged:
     case EventType::kSymbolRestricted:
     case EventType::kLoginDisabled:
-      return stamps_.on_control(accounts_.get_control(get_account_index(event.account_id)),
-                                event.sequence);
+      return apply_control(event.account_id, event.sequence);
+    case EventType::kBalanceSet:
+    case EventType::kExposureModeSet:
+      apply_control(event.account_id, event.sequence);
+      return report_usage(event);
+    case EventType::kPositionLimitSet:
+      return apply_control(event.get_body<PositionLimit>().account_id, event.sequence);
+    case EventType::kInstrumentLimitsSet:
+      return stamps_.on_control(event.get_body<InstrumentLimits>().instrument_id, event.sequence);
+    case EventType::kFirmChanged:
+      return;  // Its FirmControl messages have preceded it.
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:
@@ -541,13 +553,37 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kAccountBound:
+    case EventType::kFirmAssigned:
+    case EventType::kNextBalanceSet:
+    case EventType::kCreditRetained:
       break;
   }
   KESTREL_ASSERT(false, "event {} has type {}, which has no EngineRouting", event.sequence,
                  event.type);
 }
 
-void Engine::on_command(const StreamEvent& event) {
+void Engine::apply_control(AccountId account_id, Sequence sequence) {
+  stamps_.on_control(accounts_.get_control(get_account_index(account_id)), sequence);
+}
+
+void Engine::report_usage(const StreamEvent& event) {
+  const AccountTotals totals = get_account_totals(event.account_id);
+  channels_.send_message(make_sequencer_node(), UsageReport{.account_id = event.account_id, .sequence = event.sequence,
+      .buy_counter = totals.buy_counter, .sell_counter = totals.sell_counter});
+}
+
+void Engine::on_command(const FirmControl& control) {
+  for (const AccountId account_id : control.get_account_ids()) {
+    apply_control(account_id, control.sequence);
+    if (const AccountIndex index = get_account_index(account_id);
+        control.cancels_orders && orders_.get_account_orders(index).count > 0) {
+      canceler_.cancel_orders(index, {}, CancelReason::kSupervisory);
+    }
+  }
+}
+
+void Engine::on_command(const EngineCommand& command) {
+  const StreamEvent& event = command.event;
   apply_event(event);
   // A command without a sequence only repeats reference data, after an upgrade.
   if (event.sequence != Sequence{}) {

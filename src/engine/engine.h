@@ -18,6 +18,8 @@ class Engine : public Service {
   struct AccountTotals {
     MoneyCounter net_reserved;
     std::uint32_t open_order_count = 0;
+    MoneyCounter buy_counter;
+    MoneyCounter sell_counter;
   };
 
   Engine(const NodeContext& context, ChannelTable& channels);
@@ -102,8 +104,11 @@ class Engine : public Service {
   void count_superseded_request(EngineAccount& account) const;
   [[nodiscard]] bool is_id_available(const Origin& origin, OrderId order_id) const;
 
-  void on_command(const StreamEvent& event);
+  void on_command(const EngineCommand& command);
+  void on_command(const FirmControl& control);
   void apply_event(const StreamEvent& event);
+  void apply_control(AccountId account_id, Sequence sequence);
+  void report_usage(const StreamEvent& event);
   void set_instrument(const Instrument& instrument);
   void set_market(const MarketState& market, Sequence sequence);
   void start_day(Sequence sequence);

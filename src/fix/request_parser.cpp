@@ -181,6 +181,7 @@ OrderRejectCode get_reject_code(RejectReason reason) {
     case RejectReason::kOpenOrderLimit:
     case RejectReason::kOrderNotionalLimit:
     case RejectReason::kOrderQuantityLimit:
+    case RejectReason::kPositionLimit:
       return kExceedsLimit;
     case RejectReason::kExpired:
       return kStaleOrder;

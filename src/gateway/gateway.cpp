@@ -246,12 +246,23 @@ void Gateway::on_account_changed(Account& account) {
   apply_executed_order_id(account);
   accounts_.retry_requests(account);
   const bool has_queries = queries_.answer_queries(account);
+  load_positions(account);
   if (account.get_state() == AccountState::kKilled) {
     ownership_.schedule_kill_probe(account, has_queries || account.has_held_requests());
   } else if (account.get_state() == AccountState::kMoved && account.get_client().sink != nullptr &&
              !account.get_orders().has_pending_requests()) {
     account.get_client().send_report({.type = gateway::ReportType::kMoved});
     order_id_lookups_.start_lookup(account);
+  }
+}
+
+void Gateway::load_positions(Account& account) {
+  if (queries_.needs_positions(account)) {
+    account.request_positions();
+  }
+  if (gateway::DayPositions* const positions = account.find_positions();
+      positions != nullptr && positions->get_state() == gateway::DayPositions::State::kUnloaded) {
+    positions->start_load(stream_, node_.genesis, account.get_ledger(), [this, &account] { accounts_.mark_changed(account); });
   }
 }
 
@@ -326,14 +337,28 @@ void Gateway::on_control_event(const StreamEvent& event) {
       on_market_changed(event);
     } else if (event.type == EventType::kCredentialChanged) {
       sessions_.on_credential_changed(event);
+    } else if (event.type == EventType::kPositionLimitSet) {
+      on_position_limit_set(event.get_body<PositionLimit>());
     }
     return;
   }
-  apply_account_event(event);
   Account* const account = accounts_.find_current(event.account_id);
-  if (account != nullptr &&
-      (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled)) {
+  if (account == nullptr) {
+    return;
+  }
+  const bool was_gross = account->get_state() == AccountState::kActive && !account->get_ledger().is_net();
+  apply_account_event(event);
+  if (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled) {
     ownership_.on_epoch_event(*account, event);
+  } else if (was_gross && account->get_ledger().is_net()) {
+    ownership_.reacquire_account(*account);  // The fence replies have each side's counter.
+  }
+}
+
+void Gateway::on_position_limit_set(const PositionLimit& limit) {
+  Account* const account = accounts_.find_current(limit.account_id);
+  if (account != nullptr && !limit.is_removal() && account->lacks_position_check()) {
+    ownership_.reacquire_account(*account);
   }
 }
 

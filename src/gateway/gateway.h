@@ -90,6 +90,7 @@ class Gateway final : public Node,
   void cancel_all_orders(Account& account) override;
   void apply_executed_order_id(Account& account);
   void on_account_changed(Account& account);
+  void load_positions(Account& account);
 
   void on_engine_datagram(EngineId engine_id, const Datagram& datagram);
   void on_sequencer_datagram(const Datagram& datagram);
@@ -102,6 +103,7 @@ class Gateway final : public Node,
                          Sequence day_start) override;
   void apply_account_event(const StreamEvent& event);
   void on_control_event(const StreamEvent& event);
+  void on_position_limit_set(const PositionLimit& limit);
   void on_market_changed(const StreamEvent& event);
 
   void set_time(ClockReading now);

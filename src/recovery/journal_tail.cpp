@@ -13,7 +13,7 @@ using enum EventType;
 /// Where the sequencer's commands put an event.
 enum class EventPosition : std::uint8_t { kAlone, kFirst, kLast, kAny };
 
-EventPosition classify_event(const StreamEvent& event) {
+EventPosition classify_event(const StreamEvent& event, const StreamEvent* previous_event) {
   switch (event.type) {
     case kTradeReport:
       return event.get_body<TradeReport>().liquidity == Liquidity::kAdded ? EventPosition::kFirst
@@ -21,9 +21,15 @@ EventPosition classify_event(const StreamEvent& event) {
     case kMarketChanged:
       return event.get_body<MarketState>().phase == MarketPhase::kOpen ? EventPosition::kLast
                                                                        : EventPosition::kAlone;
-    case kEpochGranted:
-    case kDeposit:
     case kWithdrawal:
+      return event.get_body<CreditMove>().has_recipient ? EventPosition::kFirst : EventPosition::kAlone;
+    case kDeposit:
+      return previous_event != nullptr && previous_event->type == kWithdrawal ? EventPosition::kLast : EventPosition::kAlone;
+    case kEpochGranted:
+    case kExposureModeSet:
+    case kPositionLimitSet:
+    case kInstrumentLimitsSet:
+    case kFirmChanged:
     case kSymbolRestricted:
     case kAccountKilled:
     case kAccountReinstated:
@@ -38,6 +44,10 @@ EventPosition classify_event(const StreamEvent& event) {
     case kInstrumentChanged:
     case kCredentialChanged:
     case kAccountBound:
+    case kBalanceSet:
+    case kNextBalanceSet:
+    case kCreditRetained:
+    case kFirmAssigned:
       break;
   }
   return EventPosition::kAny;
@@ -47,7 +57,7 @@ bool is_requested(const StreamEvent& event) {
   if (event.type == kMarketChanged) {
     return event.get_body<MarketState>().phase != MarketPhase::kClosed;
   }
-  return event.type != kTradeReport && event.type != kEpochGranted && event.type != kKillConfirmed;
+  return event.type != kTradeReport && event.type != kEpochGranted && event.type != kKillConfirmed && event.type != kCreditRetained;
 }
 
 /// Exact for an action whose event has all of its arguments. For another, such as an import, the
@@ -63,6 +73,8 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
     requested_event.set_body(MarketOpen{{.day_number = market.day_number, .phase = market.phase}});
   } else if (event.type == kAccountKilled) {
     requested_event.body = {};
+  } else if (event.type == kBalanceSet) {
+    requested_event.set_body(BalanceChange{.balance = event.get_body<BalanceChange>().balance});
   }
   request.event = requested_event;
   const auto hashed_bytes = get_hashed_bytes(request);
@@ -72,7 +84,7 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
 }  // namespace
 
 void JournalTail::add_event(const StreamEvent& event) {
-  const EventPosition position = classify_event(event);
+  const EventPosition position = classify_event(event, held_events_.empty() ? nullptr : &held_events_.back());
   if (position == EventPosition::kAlone || position == EventPosition::kFirst) {
     apply_held_events();
   }
@@ -90,7 +102,8 @@ void JournalTail::apply_held_events() {
   if (!held_events_.empty()) {
     const StreamEvent& event = held_events_.back();
     if (is_requested(event)) {
-      record_request(event, event.sequence);
+      const bool is_credit_move = held_events_.front().type == kWithdrawal;
+      record_request(is_credit_move ? held_events_.front() : event, event.sequence);
     } else if (event.type == kKillConfirmed || event.type == kMarketChanged) {
       record_completion(event);
     }

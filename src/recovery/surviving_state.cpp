@@ -177,12 +177,14 @@ Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) 
 /// No order survives, so no reservation does, and a day that was closing is closed.
 Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
   const ReferenceData& data = state.get_reference_data();
+  const RiskSettings& risk = data.get_risk_settings();
   Genesis genesis{
       .generation = static_cast<std::uint8_t>(state.get_generation() + 1),
       .instruments = {data.get_instruments().begin(), data.get_instruments().end()},
       .market = state.get_market(),
-      .firms = {data.get_firms().begin(), data.get_firms().end()},
-      .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count)};
+      .firms = {risk.get_firms().begin(), risk.get_firms().end()},
+      .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count),
+ .reference_events = risk.list_genesis_events()};
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
   }

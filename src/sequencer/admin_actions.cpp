@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sequencer/admin_validation.h"
+#include "sequencer/risk_validation.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel {
@@ -19,8 +20,15 @@ bool is_control(const StreamEvent& event) {
 
 void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account,
                                 bool is_login_change) {
+  if (event.type == kFirmChanged) {
+    return commit_firm_change(request, event);
+  }
   if (event.type == kAccountKilled) {
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
+  } else if (event.type == kBalanceSet || event.type == kExposureModeSet) {
+    retained_credits_.begin_measurement(state_, event, select_engines(event));
+  } else if (event.type == kFirmAssigned) {
+    assign_linked_accounts(event);
   }
   const bool is_forwarded = event.type == kCredentialChanged ? is_login_change : !is_new_account;
   publish_and_forward(request, event, is_forwarded ? select_engines(event) : 0);
@@ -31,6 +39,62 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   } else if (event.type == kCredentialChanged && !event.get_body<Credential>().is_enabled) {
     disable_accounts(request, event.get_body<Credential>().username);
   }
+}
+
+void AdminActions::commit_withdrawal(CompletedRequest& request, const StreamEvent& event) {
+  request.status = check_credit_move(event, state_);
+  if (request.status != RequestStatus::kOk) {
+    return;
+  }
+  retained_credits_.release_credit(state_, event.account_id);
+  commit_event(request, event);
+  if (const auto move = event.get_body<CreditMove>(); move.has_recipient) {
+    commit_event(request, make_event(kDeposit, move.recipient_id, move.transfer));
+  }
+}
+
+// One event blocks the whole firm at every gateway. The controls stop what they approved before it.
+void AdminActions::commit_firm_change(CompletedRequest& request, StreamEvent event) {
+  const auto change = event.get_body<FirmChange>();
+  const bool is_firm_kill = change.action == FirmAction::kKill;
+  const EngineMask engines = is_firm_kill || change.action == FirmAction::kSuspend ? select_engines(event) : 0;
+  if (engines != 0) {
+    const LedgerStore& ledgers = state_.get_ledgers();
+    FirmControl control{.cancels_orders = is_firm_kill, .sequence = state_.get_last_sequence() + 1};
+    const std::vector<AccountIndex> indexes = ledgers.list_firm_accounts(change.firm.id);
+    for (const AccountIndex index : indexes) {
+      control.account_ids[control.account_count++] = ledgers.get_account_id(index);
+      if (control.account_count == control.account_ids.size() || index == indexes.back()) {
+        commands_.send_firm_control(control, engines);
+        control.account_count = 0;
+      }
+    }
+  }
+  publish_and_forward(request, event, engines);
+  if (is_firm_kill) {
+    kill_sequence_ = event.sequence;
+  }
+}
+
+void AdminActions::assign_linked_accounts(const StreamEvent& event) {
+  const auto assignment = event.get_body<FirmAssignment>();
+  if (assignment.firm_id != state_.find_ledger(event.account_id)->firm_id) {
+    for (const AccountId account_id : list_linked_accounts(event.account_id, state_)) {
+      state_.publish_event(make_event(kFirmAssigned, account_id, assignment));
+    }
+  }
+}
+
+// The market open that follows is a control for every account, so no engine needs these events.
+bool AdminActions::apply_next_balance() {
+  const RiskSettings::AmountMap& balances = state_.get_risk_settings().get_next_balances();
+  if (balances.empty()) {
+    return false;
+  }
+  const auto [account_id, balance] = *balances.begin();
+  state_.publish_event(make_event(kBalanceSet, account_id, BalanceChange{balance, balance - state_.find_ledger(account_id)->balance}));
+  state_.publish_event(make_event(kNextBalanceSet, kNoAccount, AccountAmount{.account_id = account_id, .has_amount = false}));
+  return true;
 }
 
 // The market is closed: no order rests, and every trade of the previous day is in the stream.
@@ -44,12 +108,11 @@ bool AdminActions::reset_for_new_day(std::size_t index) {
     }
     return true;
   }
-  const auto instruments =
-      state_.get_reference_data().get_instruments().subspan(index - ledgers.get_count());
-  if (instruments.empty()) {
-    return false;
+  const auto instruments = state_.get_reference_data().get_instruments();
+  if (index - ledgers.get_count() >= instruments.size()) {
+    return apply_next_balance() || retained_credits_.release_next_credit(state_);
   }
-  if (Instrument instrument = instruments.front();
+  if (Instrument instrument = instruments[index - ledgers.get_count()];
       instrument.highest_upper_band != instrument.upper_band) {
     instrument.highest_upper_band = instrument.upper_band;
     state_.publish_event(make_event(kInstrumentChanged, kNoAccount, instrument));

@@ -6,6 +6,7 @@
 #include "sequencer/engine_commands.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/pending_withdrawals.h"
+#include "sequencer/retained_credits.h"
 #include "sequencer/suspended_owners.h"
 
 namespace kestrel {
@@ -26,14 +27,25 @@ class AdminActions {
   /// `is_login_change`, the engines get the credential's event; see CredentialRequest.
   void commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account = false,
                     bool is_login_change = false);
-  /// Prepares one account or instrument for a market open. Returns false, and does nothing, if
+  /// The amount is reserved, or the account is killed and has it available. Records the outcome in
+  /// `request`.
+  void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
+  /// Prepares one account, instrument or balance for a market open. Returns false, and does nothing, if
   /// `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index);
   /// Returns the events that the confirmation has published: a closed market and confirmed kills.
   /// Sends no reply.
   [[nodiscard]] std::vector<StreamEvent> on_command_applied(NodeId engine, Sequence sequence);
 
+  void on_usage_report(NodeId engine, const UsageReport& report) {
+    retained_credits_.on_usage_report(state_, static_cast<EngineId>(engine.index), report);
+  }
+
   [[nodiscard]] bool are_kills_confirmed() const { return commands_.is_confirmed(kill_sequence_); }
+
+  /// They have a checkpoint section of their own.
+  [[nodiscard]] RetainedCredits& get_retained_credits() { return retained_credits_; }
+  [[nodiscard]] const RetainedCredits& get_retained_credits() const { return retained_credits_; }
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
@@ -50,6 +62,9 @@ class AdminActions {
 
   void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
   void on_kill_published(const StreamEvent& event);
+  void commit_firm_change(CompletedRequest& request, StreamEvent event);
+  void assign_linked_accounts(const StreamEvent& event);
+  [[nodiscard]] bool apply_next_balance();
   void disable_accounts(CompletedRequest& request, const Username& username);
   [[nodiscard]] EngineMask select_engines(const StreamEvent& event) const;
 
@@ -58,8 +73,9 @@ class AdminActions {
   EngineCommands& commands_;
   PendingWithdrawals& withdrawals_;
   Sequence market_sequence_{};             // Of the request that last changed the market phase.
-  Sequence kill_sequence_{};               // Of the newest kill of any account.
+  Sequence kill_sequence_{};               // Of the newest kill of any account or firm.
   std::deque<PendingKill> pending_kills_;  // Those that lack a kKillConfirmed, oldest first.
+  RetainedCredits retained_credits_;
 };
 
 }  // namespace kestrel

@@ -90,7 +90,7 @@ void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDeci
   CompletedRequest request = withdrawal->request;
   request.status = decision.status;
   if (decision.status == kOk) {
-    actions_.commit_event(request, withdrawal->event);
+    actions_.commit_withdrawal(request, withdrawal->event);
     commands_.reply_when_applied(gateway, request, false);
   }
   complete_request(withdrawal->peer, request);
@@ -166,6 +166,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   save_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
   save_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
+  save_optional_section(checkpoint, SectionTag::kUsageMeasurements, actions_.get_retained_credits());
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -178,6 +179,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   load_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
   load_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
+  load_optional_section(checkpoint, SectionTag::kUsageMeasurements, actions_.get_retained_credits());
 }
 
 void AdminProcessor::load_v1_state(Bytes& checkpoint) {
@@ -303,11 +305,11 @@ bool AdminProcessor::answer_duplicate(NodeId peer, const CompletedRequest& reque
 
 RequestStatus AdminProcessor::check_admission() const {
   const StreamEvent& event = active_->batch[0].event;
-  if (event.type == EventType::kAccountKilled && active_->batch.size() == 1) {
+  if (is_kill(event) && active_->batch.size() == 1) {
     return kOk;
   }
   // A kill that reached an engine after the next login would cancel that login's orders.
-  if (event.type == EventType::kAccountReinstated && !actions_.are_kills_confirmed()) {
+  if ((event.type == EventType::kAccountReinstated || is_firm_action(event, FirmAction::kReinstate)) && !actions_.are_kills_confirmed()) {
     return kUnavailable;
   }
   return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);
@@ -340,8 +342,8 @@ void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
       ledger.balance - state_.get_ledgers().get_filled_exposure(event.account_id)) {
     return complete_active_request(kInsufficientBalance);
   }
-  actions_.commit_event(active_->outcome, event);
-  complete_active_request(kOk);
+  actions_.commit_withdrawal(active_->outcome, event);
+  complete_active_request(active_->outcome.status);
 }
 
 // Until here, `request.refused_index` is the attempt id.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sequencer/risk_validation.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel {
@@ -9,21 +10,17 @@ namespace {
 
 using enum RequestStatus;
 
-RequestStatus check_transfer(const StreamEvent& event, const AccountLedger& ledger) {
-  const Money amount = event.get_body<Transfer>().amount;
-  const Money minimum{event.type == EventType::kAccountCreated ? 0 : 1};
-  if (amount < minimum || amount > kMaxBalance) {
-    return kInvalidArgument;
-  }
-  const bool is_too_large =
-      event.type != EventType::kWithdrawal && ledger.balance + amount > kMaxBalance;
-  return is_too_large ? kBalanceTooLarge : kOk;
-}
-
 RequestStatus check_limits(const AccountLimits& limits) {
   const bool is_valid = limits.max_order_notional >= Money{} &&
                         limits.self_trade_prevention <= SelfTradePrevention::kCancelOldest;
   return is_valid ? kOk : kInvalidArgument;
+}
+
+RequestStatus check_mode(ExposureMode mode, const ExchangeState& state) {
+  if (mode == ExposureMode::kNet) {
+    return state.supports_net_mode() ? kOk : kGenerationTooOld;
+  }
+  return mode == ExposureMode::kGross ? kOk : kInvalidArgument;
 }
 
 RequestStatus check_instrument_id(InstrumentId instrument_id, const ExchangeState& state) {
@@ -39,42 +36,6 @@ RequestStatus check_restriction(SymbolRestriction restriction, const AccountLedg
     return kCapacityExceeded;
   }
   return check_instrument_id(restriction.instrument_id, state);
-}
-
-RequestStatus check_account_event(const StreamEvent& event, const ExchangeState& state) {
-  const auto ledger = state.find_ledger(event.account_id);
-  if (!ledger) {
-    return event.type == EventType::kAccountCreated ? check_transfer(event, {}) : kUnknownAccount;
-  }
-  switch (event.type) {
-    case EventType::kAccountCreated:
-      return kAccountExists;
-    case EventType::kDeposit:
-    case EventType::kWithdrawal:
-      return check_transfer(event, *ledger);
-    case EventType::kLimitsChanged:
-      return check_limits(event.get_body<AccountLimits>());
-    case EventType::kSymbolRestricted:
-      return check_restriction(event.get_body<SymbolRestriction>(), *ledger, state);
-    case EventType::kMassCancelOrdered: {
-      const InstrumentId instrument_id = event.get_body<MassCancelOrder>().instrument_id;
-      return instrument_id == kNoInstrument ? kOk : check_instrument_id(instrument_id, state);
-    }
-    case EventType::kAccountKilled:
-    case EventType::kAccountReinstated:
-      return kOk;
-    case EventType::kTradeReport:
-    case EventType::kEpochGranted:
-    case EventType::kFilledReset:
-    case EventType::kKillConfirmed:
-    case EventType::kLoginDisabled:
-    case EventType::kInstrumentChanged:
-    case EventType::kCredentialChanged:
-    case EventType::kAccountBound:
-    case EventType::kMarketChanged:
-      break;
-  }
-  return kInvalidArgument;
 }
 
 AccountLimits merge_limits(AccountLimits limits, const AccountLimits& current, KeptFields kept) {
@@ -93,22 +54,55 @@ AccountLimits merge_limits(AccountLimits limits, const AccountLimits& current, K
 
 RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& request,
                                      const ExchangeState& state) {
-  if (const RequestStatus status = check_account_event(event, state); status != kOk) {
-    return status;
+  const auto ledger = state.find_ledger(event.account_id);
+  if (!ledger) {
+    return event.type == EventType::kAccountCreated ? complete_transfer(event, request, {}, state) : kUnknownAccount;
   }
-  if (event.type == EventType::kLimitsChanged) {
-    event.set_body(merge_limits(event.get_body<AccountLimits>(),
-                                state.find_ledger(event.account_id)->limits, request.kept_fields));
-  } else if (event.type == EventType::kAccountKilled) {
-    const AccountLedger ledger = *state.find_ledger(event.account_id);
-    event.set_body(
-        EpochChange{Epoch{to_underlying(ledger.epoch) + 1}, ledger.owner, !ledger.is_killed});
-  } else if (event.type == EventType::kAccountCreated || event.type == EventType::kDeposit ||
-             event.type == EventType::kWithdrawal) {
-    event.set_body(
-        Transfer{request.request_id, event.get_body<Transfer>().amount, request.request_id_high});
+  switch (event.type) {
+    case EventType::kAccountCreated:
+      return kAccountExists;
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+      return complete_transfer(event, request, *ledger, state);
+    case EventType::kBalanceSet:
+      return complete_balance_change(event, *ledger, state);
+    case EventType::kExposureModeSet:
+      return check_mode(event.get_body<ExposureMode>(), state);
+    case EventType::kFirmAssigned:
+      return complete_firm_assignment(event, *ledger, state);
+    case EventType::kLimitsChanged: {
+      const auto limits = event.get_body<AccountLimits>();
+      event.set_body(merge_limits(limits, ledger->limits, request.kept_fields));
+      return check_limits(limits);
+    }
+    case EventType::kSymbolRestricted:
+      return check_restriction(event.get_body<SymbolRestriction>(), *ledger, state);
+    case EventType::kMassCancelOrdered: {
+      const InstrumentId instrument_id = event.get_body<MassCancelOrder>().instrument_id;
+      return instrument_id == kNoInstrument ? kOk : check_instrument_id(instrument_id, state);
+    }
+    case EventType::kAccountKilled:
+      event.set_body(EpochChange{Epoch{to_underlying(ledger->epoch) + 1}, ledger->owner, !ledger->is_killed});
+      return kOk;
+    case EventType::kAccountReinstated:
+      return kOk;
+    case EventType::kTradeReport:
+    case EventType::kEpochGranted:
+    case EventType::kFilledReset:
+    case EventType::kKillConfirmed:
+    case EventType::kLoginDisabled:
+    case EventType::kInstrumentChanged:
+    case EventType::kCredentialChanged:
+    case EventType::kAccountBound:
+    case EventType::kMarketChanged:
+    case EventType::kPositionLimitSet:
+    case EventType::kInstrumentLimitsSet:
+    case EventType::kNextBalanceSet:
+    case EventType::kFirmChanged:
+    case EventType::kCreditRetained:
+      break;
   }
-  return kOk;
+  return kInvalidArgument;
 }
 
 bool is_valid_instrument(const Instrument& instrument, std::size_t engine_count) {
@@ -181,8 +175,12 @@ RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   if (login == nullptr) {
     return kUnknownLogin;
   }
-  if (!state.find_ledger(binding.account_id)) {
+  const auto ledger = state.find_ledger(binding.account_id);
+  if (!ledger) {
     return kUnknownAccount;
+  }
+  if (!login->account_ids.empty() && state.find_ledger(login->account_ids.front())->firm_id != ledger->firm_id) {
+    return kFirmMismatch;
   }
   if (std::ranges::count(login->account_ids, binding.account_id) != 0) {
     return kAccountAlreadyBound;
@@ -235,6 +233,18 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return complete_binding(event, state);
     case EventType::kMarketChanged:
       return complete_market_change(event, request, state);
+    case EventType::kPositionLimitSet:
+      return complete_position_limit(event, state);
+    case EventType::kInstrumentLimitsSet:
+      return complete_instrument_limits(event, request.kept_fields, state);
+    case EventType::kNextBalanceSet:
+      return complete_next_balance(event, state);
+    case EventType::kFirmChanged:
+      return complete_firm_change(event, state);
+    case EventType::kCreditRetained:
+    case EventType::kBalanceSet:
+    case EventType::kExposureModeSet:
+    case EventType::kFirmAssigned:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:

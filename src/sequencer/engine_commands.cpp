@@ -26,6 +26,12 @@ void EngineCommands::send_command(const StreamEvent& event, EngineMask engines) 
   });
 }
 
+void EngineCommands::send_firm_control(const FirmControl& control, EngineMask engines) {
+  visit_engines(engines, [&](int index) {
+    channels_.send_message(make_engine_node(static_cast<EngineId>(index)), control);
+  });
+}
+
 void EngineCommands::on_command_applied(NodeId engine, Sequence sequence) {
   applied_sequences_.at(engine.index) = sequence;
 }

@@ -120,6 +120,9 @@ void ExchangeState::copy_login(const ExchangeState& source, const Username& user
   const Login* const login = source.reference_data_.find_login(username);
   if (login != nullptr && reference_data_.find_login(username) == nullptr) {
     add_login(*login);
+    if (!login->account_ids.empty()) {
+      copy_ledger(source, login->account_ids.front());  // It has the login's firm.
+    }
   }
 }
 

@@ -14,6 +14,7 @@ void LedgerStore::add_ledger(const AccountLedger& ledger) {
   head.copy_from(ledger);
   heads_.push_back(head);
   ledgers_.push_back(ledger);
+  firm_ids_.push_back(ledger.firm_id);
 }
 
 std::optional<AccountLedger> LedgerStore::find_ledger(AccountId account_id) const {
@@ -34,6 +35,16 @@ Money LedgerStore::get_filled_exposure(AccountId account_id) const {
     return heads_[index].filled;
   }
   return Money{std::abs(get_net_filled(index).units)};
+}
+
+std::vector<AccountIndex> LedgerStore::list_firm_accounts(FirmId firm_id) const {
+  std::vector<AccountIndex> indexes;
+  for (AccountIndex index = 0; index < firm_ids_.size(); ++index) {
+    if (firm_ids_[index] == firm_id) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
 }
 
 std::vector<ExecutionTotal> LedgerStore::list_execution_totals() const {
@@ -78,7 +89,9 @@ void LedgerStore::load_state(Bytes& checkpoint) {
     load_field(checkpoint, counts);
   }
   indexes_ = {};
+  firm_ids_.clear();
   for (const AccountLedger& ledger : ledgers_.get_view()) {
+    firm_ids_.push_back(ledger.firm_id);
     indexes_.add_account(ledger.account_id);
   }
 }
@@ -94,6 +107,7 @@ void LedgerStore::load_v1_state(Bytes& checkpoint) {
   indexes_ = {};
   heads_.clear();
   ledgers_.clear();
+  firm_ids_.clear();
   for (std::size_t index = 0; index < ledgers.size(); ++index) {
     add_ledger(convert_ledger(ledgers[index]));
     heads_[index] = {heads.at(index).filled, heads.at(index).packed_link};
@@ -110,6 +124,7 @@ void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {
   KESTREL_ASSERT(is_applied, "event {} does not follow its account's chain", event.sequence);
   heads_[index].copy_from(ledger);
   ledgers_[index] = ledger;
+  firm_ids_[index] = ledger.firm_id;
 }
 
 }  // namespace kestrel

@@ -185,6 +185,10 @@ void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {
   }
 }
 
+void Sequencer::on_message(NodeId engine, const UsageReport& report) {
+  admin_.on_usage_report(engine, report);
+}
+
 // An engine's state of version 1 has no bands and no day number. Sequence 0 needs no confirmation.
 void Sequencer::send_market_data_to_engines() {
   const auto send_event = [&](EngineId engine_id, EventType type, const auto& body) {

@@ -55,6 +55,7 @@ class Sequencer final : public Service {
   void on_message(NodeId gateway, const TokenAcquireRequest& request);
   void on_message(NodeId gateway, const WithdrawalDecision& decision);
   void on_message(NodeId engine, const CommandApplied& confirmation);
+  void on_message(NodeId engine, const UsageReport& report);
   void on_message(NodeId /*engine*/, const Trade& trade) { on_trade(trade); }
   void send_market_data_to_engines();
   void on_trade(const Trade& trade);

@@ -42,11 +42,22 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
       ledger.is_killed = false;
       break;
     case EventType::kAccountCreated:
+      ledger.firm_id = event.get_body<AccountOpening>().firm_id;
+      [[fallthrough]];
     case EventType::kDeposit:
       ledger.balance += event.get_body<Transfer>().amount;
       break;
     case EventType::kWithdrawal:
       ledger.balance -= event.get_body<Transfer>().amount;
+      break;
+    case EventType::kBalanceSet:  // The journal's account index sums differences.
+      ledger.balance += event.get_body<BalanceChange>().difference;
+      break;
+    case EventType::kExposureModeSet:
+      ledger.limits.exposure_mode = event.get_body<ExposureMode>();
+      break;
+    case EventType::kFirmAssigned:
+      ledger.firm_id = event.get_body<FirmAssignment>().firm_id;
       break;
     case EventType::kLimitsChanged:
       ledger.limits = event.get_body<AccountLimits>();
@@ -65,6 +76,11 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kPositionLimitSet:
+    case EventType::kInstrumentLimitsSet:
+    case EventType::kNextBalanceSet:
+    case EventType::kFirmChanged:
+    case EventType::kCreditRetained:
       break;
   }
 }

@@ -44,6 +44,7 @@ struct AccountLedger {
     prefetch_line(&owner);
   }
 
+  [[nodiscard]] bool is_net() const { return limits.exposure_mode == ExposureMode::kNet; }
   [[nodiscard]] bool is_kill_confirmed() const { return is_killed && !is_kill_pending; }
 
   [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {

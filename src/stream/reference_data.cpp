@@ -16,6 +16,17 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
       const auto binding = event.get_body<AccountBinding>();
       return {event.type, binding.username, binding.user_ref_index};
     }
+    case EventType::kPositionLimitSet: {
+      const auto limit = event.get_body<PositionLimit>();
+      return {event.type, {}, std::uint64_t{to_underlying(limit.account_id)} << 16 | to_underlying(limit.instrument_id)};
+    }
+    case EventType::kInstrumentLimitsSet:
+      return {event.type, {}, to_underlying(event.get_body<InstrumentLimits>().instrument_id)};
+    case EventType::kNextBalanceSet:
+    case EventType::kCreditRetained:
+      return {event.type, {}, to_underlying(event.get_body<AccountAmount>().account_id)};
+    case EventType::kFirmChanged:
+      return {event.type, {}, to_underlying(event.get_body<FirmChange>().firm.id)};
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:
@@ -29,6 +40,9 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kBalanceSet:
+    case EventType::kExposureModeSet:
+    case EventType::kFirmAssigned:
     case EventType::kMarketChanged:
       break;
   }
@@ -36,13 +50,16 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
 }
 
 ReferenceData::ReferenceData(const Genesis& genesis)
-    : firms_{genesis.firms}, market_state_{genesis.market} {
+    : market_state_{genesis.market}, risk_settings_{genesis.firms} {
   market_state_.engine_count = genesis.engine_count;
   for (const Instrument& instrument : genesis.instruments) {
     set_instrument(instrument);
   }
   for (const Login& login : genesis.logins) {
     logins_.emplace(login.credential.username, login);
+  }
+  for (const GenesisEvent& event : genesis.reference_events) {
+    apply_event({.type = static_cast<EventType>(event.type), .body = event.body});
   }
 }
 
@@ -63,6 +80,13 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kMarketChanged:
       set_market_state(event.get_body<MarketState>());
       break;
+    case EventType::kPositionLimitSet:
+    case EventType::kInstrumentLimitsSet:
+    case EventType::kNextBalanceSet:
+    case EventType::kFirmChanged:
+    case EventType::kCreditRetained:
+      risk_settings_.apply_event(event);
+      break;
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:
@@ -76,6 +100,9 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kBalanceSet:
+    case EventType::kExposureModeSet:
+    case EventType::kFirmAssigned:
       break;
   }
 }

@@ -9,12 +9,13 @@
 #include <vector>
 
 #include "core/reference_data.h"
+#include "stream/risk_settings.h"
 #include "wire/stream_event.h"
 
 namespace kestrel {
 
 /// What a reference event sets. An event makes every earlier one with the same key redundant.
-using ReferenceKey = std::tuple<EventType, Username, std::uint16_t>;
+using ReferenceKey = std::tuple<EventType, Username, std::uint64_t>;
 
 [[nodiscard]] ReferenceKey get_reference_key(const StreamEvent& event);
 
@@ -42,7 +43,7 @@ class ReferenceData {
 
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
   [[nodiscard]] const std::map<Username, Login>& get_logins() const { return logins_; }
-  [[nodiscard]] std::span<const Firm> get_firms() const { return firms_; }
+  [[nodiscard]] const RiskSettings& get_risk_settings() const { return risk_settings_; }
   /// Its `engine_count` is never 0.
   [[nodiscard]] MarketState get_market_state() const { return market_state_; }
 
@@ -54,8 +55,8 @@ class ReferenceData {
   std::vector<Instrument> instruments_;
   boost::unordered_flat_map<std::uint64_t, InstrumentId> instrument_ids_;  // By symbol.
   std::map<Username, Login> logins_;
-  std::vector<Firm> firms_;
   MarketState market_state_;
+  RiskSettings risk_settings_;
 };
 
 }  // namespace kestrel

@@ -94,6 +94,22 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
     case EventType::kMarketChanged:
       return visitor(
           EventDefinition<MarketState>{{"market_changed", kReference, kAllEngines, kAdmin}});
+    case EventType::kBalanceSet:
+      return visitor(EventDefinition<BalanceChange>{{"balance_set", kAccount, kControl, kAdmin}});
+    case EventType::kExposureModeSet:
+      return visitor(EventDefinition<ExposureMode>{{"mode_set", kAccount, kControl, kAdmin}});
+    case EventType::kFirmAssigned:
+      return visitor(EventDefinition<FirmAssignment>{{"firm_assigned", kAccount, kNone, kAdmin}});
+    case EventType::kPositionLimitSet:
+      return visitor(EventDefinition<PositionLimit>{{"position_limit_set", kReference, kAllEngines, kAdmin}});
+    case EventType::kInstrumentLimitsSet:
+      return visitor(EventDefinition<InstrumentLimits>{{"instrument_limits_set", kReference, kAllEngines, kAdmin}});
+    case EventType::kNextBalanceSet:
+      return visitor(EventDefinition<AccountAmount>{{"next_balance_set", kReference, kNone, kAdmin}});
+    case EventType::kFirmChanged:
+      return visitor(EventDefinition<FirmChange>{{"firm_changed", kReference, kAllEngines, kAdmin}});
+    case EventType::kCreditRetained:
+      return visitor(EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});
   }
   return visitor(EventDefinition<NoBody>{});
 }
@@ -130,6 +146,15 @@ static_assert(
       return true;
     }(),
     "an event's scope must agree with the range of its type");
+
+[[nodiscard]] inline bool is_firm_action(const StreamEvent& event, FirmAction action) {
+  return event.type == EventType::kFirmChanged && event.get_body<FirmChange>().action == action;
+}
+
+/// A kill, of an account or a firm, is never refused for capacity or as superseded.
+[[nodiscard]] inline bool is_kill(const StreamEvent& event) {
+  return event.type == EventType::kAccountKilled || is_firm_action(event, FirmAction::kKill);
+}
 
 /// Stops the process unless this build knows `event` as one of `scope`. A node that skipped it
 /// would continue with a wrong state.

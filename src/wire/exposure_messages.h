@@ -14,7 +14,7 @@
 namespace kestrel {
 
 /// A reply fits the smallest MTU, and bounds the work between two orders.
-inline constexpr std::size_t kMaxExposureCount = 24;
+inline constexpr std::size_t kMaxExposureCount = 18;
 
 /// MessageKind::kExposureRequest: followed by at most kMaxExposureCount account ids.
 struct ExposureRequest {
@@ -41,6 +41,9 @@ struct AccountExposure {
   Money balance;
   Money reserved;
   Money filled;
+  // What counts against the balance, for each side. In gross mode both are `reserved` + `filled`.
+  Money buy_exposure;
+  Money sell_exposure;
 };
 
 /// An engine replica follows ExposureReply, of which it sets `tag` and the indexes, with one of
@@ -50,6 +53,8 @@ struct EngineExposure {
   AccountId account_id{};
   std::uint32_t open_order_count = 0;
   MoneyCounter net_reserved;
+  MoneyCounter buy_counter;  // See FenceReply.
+  MoneyCounter sell_counter;
 };
 
 }  // namespace kestrel

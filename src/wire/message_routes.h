@@ -39,9 +39,9 @@ using GatewayToEngine =
     MessageList<EnterRequest, CancelRequest, ReplaceRequest, Stamp, ModifyRequest,
                 MassCancelRequest, FenceRequest, RateLimitUpdate, DayRequest, CredentialRequest,
                 OrderIdRequest, SupersededEnterRequest>;
-using SequencerToEngine = MessageList<EngineCommand>;
+using SequencerToEngine = MessageList<EngineCommand, FirmControl>;
 
-using EngineToSequencer = MessageList<Trade, CommandApplied>;
+using EngineToSequencer = MessageList<Trade, CommandApplied, UsageReport>;
 using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;

@@ -66,6 +66,8 @@ enum class MessageType : std::uint8_t {
   kActionTimeReply,
   kAuditRowPart,
   kAuditRowRelease,
+  kUsageReport = 88,  // Engine to sequencer.
+  kFirmControl = 89,  // Sequencer to engine.
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

@@ -128,6 +128,10 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "account_killed";
     case RejectReason::kOpenOrderLimit:
       return "open_order_limit";
+    case RejectReason::kPositionLimit:
+      return "position_limit";
+    case RejectReason::kFirmSuspended:
+      return "firm_suspended";
     case RejectReason::kInvalidTick:
       return "invalid_tick";
     case RejectReason::kUnsupportedOption:

@@ -78,6 +78,11 @@ enum class OptionTag : std::uint8_t {
   kAccountId = 126,
   kPriorEpoch = 127,
   kCursorGeneration = 128,
+  kBuyExposure = 140,
+  kSellExposure = 141,
+  kPositionQuery = 142,
+  kBoughtQuantity = 143,
+  kSoldQuantity = 144,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -173,6 +178,7 @@ struct AccountQuery {
   std::optional<ExecutionCursor> execution_cursor;  // Requests the executions after it.
   std::optional<OptionTag> unsupported_option;
   bool is_of_current_day = false;  // With `is_restated` and no cursor, requests today's executions.
+  std::optional<Symbol> position_symbol;  // Requests the day's position in it.
 
   bool operator==(const AccountQuery&) const = default;
 };
@@ -316,6 +322,12 @@ struct AccountQueryResponse {
   /// Likewise, if the login had a client token: no other client has had a later epoch.
   std::optional<Epoch> prior_epoch;
   std::optional<AccountId> account_id;  // With `prior_epoch`.
+  // In the response to a balance query, if the account is in net mode.
+  std::optional<Money> buy_exposure;
+  std::optional<Money> sell_exposure;
+  // In the response to a position query, as of `stream_sequence`.
+  std::optional<std::uint64_t> bought_quantity;
+  std::optional<std::uint64_t> sold_quantity;
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

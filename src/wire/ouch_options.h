@@ -50,11 +50,16 @@ void visit_options(auto& message, auto&& visitor) {
   }
   if constexpr (requires { message.is_balance_query; }) {
     visitor(OptionTag::kBalanceQuery, message.is_balance_query);
+    visitor(OptionTag::kPositionQuery, message.position_symbol);
   }
   if constexpr (requires { message.balance; }) {
     visitor(OptionTag::kBalance, message.balance);
     visitor(OptionTag::kReserved, message.reserved);
     visitor(OptionTag::kFilled, message.filled);
+    visitor(OptionTag::kBuyExposure, message.buy_exposure);
+    visitor(OptionTag::kSellExposure, message.sell_exposure);
+    visitor(OptionTag::kBoughtQuantity, message.bought_quantity);
+    visitor(OptionTag::kSoldQuantity, message.sold_quantity);
   }
   if constexpr (requires { message.stream_sequence; }) {
     visitor(OptionTag::kStreamSequence, message.stream_sequence);

@@ -55,6 +55,20 @@ const char* describe_status(RequestStatus status) {
       return "another login has taken the account meanwhile";
     case RequestStatus::kSuperseded:
       return "a later action may have changed the same setting, so this one was not applied";
+    case RequestStatus::kGenerationTooOld:
+      return "net mode needs a generation that release 0.3.0 or later has started; run `kestrel cluster new-generation` between two days";
+    case RequestStatus::kUnknownFirm:
+      return "the firm does not exist";
+    case RequestStatus::kFirmExists:
+      return "the firm already exists";
+    case RequestStatus::kFirmLimitExceeded:
+      return "the credit of the firm's accounts would exceed its limit";
+    case RequestStatus::kFirmMismatch:
+      return "the accounts belong to different firms";
+    case RequestStatus::kFirmBlocked:
+      return "an account cannot join or leave a firm that is suspended or killed";
+    case RequestStatus::kDefaultFirmLimit:
+      return "the default firm cannot have a limit; move its accounts to a named firm";
   }
   return "unknown status";
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "core/flag.h"
 #include "wire/message_type.h"
@@ -48,6 +50,37 @@ struct CommandApplied {
   MessageType type = MessageType::kCommandApplied;
   std::array<std::uint8_t, 7> padding{};
   Sequence sequence{};
+};
+
+/// An account's FenceReply counters when the engine applied the kBalanceSet or kExposureModeSet of
+/// `sequence`. It precedes the CommandApplied.
+struct UsageReport {
+  MessageType type = MessageType::kUsageReport;
+  std::array<std::uint8_t, 3> padding{};
+  AccountId account_id{};
+  Sequence sequence{};
+  MoneyCounter buy_counter;
+  MoneyCounter sell_counter;
+
+  /// Returns what the account's orders reserve. The executions cancel out.
+  [[nodiscard]] Money get_open_amount() const {
+    return Money{static_cast<std::int64_t>(buy_counter.units + sell_counter.units)};
+  }
+};
+
+/// Applies the kFirmChanged of `sequence`, which blocks a firm, as a control to some of its
+/// accounts. All of them precede the event's EngineCommand, so no engine stores memberships.
+struct FirmControl {
+  MessageType type = MessageType::kFirmControl;
+  Flag cancels_orders = false;
+  std::uint8_t account_count = 0;
+  std::array<std::uint8_t, 5> padding{};
+  Sequence sequence{};
+  std::array<AccountId, 58> account_ids{};
+
+  [[nodiscard]] std::span<const AccountId> get_account_ids() const {
+    return std::span{account_ids}.first(std::min<std::size_t>(account_count, account_ids.size()));
+  }
 };
 
 /// Returns a description of `status` for error messages.

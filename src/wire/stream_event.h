@@ -16,9 +16,9 @@ enum class EventType : std::uint8_t {
   // Events of one account.
   kTradeReport = 1,
   kEpochGranted,
-  kAccountCreated,  // With the opening balance.
+  kAccountCreated,  // With the opening balance. It extends the body to AccountOpening.
   kDeposit,
-  kWithdrawal,
+  kWithdrawal,  // That of a credit move extends the body to CreditMove.
   kLimitsChanged,
   kSymbolRestricted,
   kAccountKilled,  // The sequencer holds the epoch itself.
@@ -27,11 +27,19 @@ enum class EventType : std::uint8_t {
   kFilledReset,    // Sets `filled` to zero for a new trading day.
   kKillConfirmed,  // Every engine has applied the kill.
   kLoginDisabled,  // Follows the kCredentialChanged, for each of the login's accounts.
+  kBalanceSet = 16,
+  kExposureModeSet = 17,
+  kFirmAssigned = 24,
   // Reference data: `account_id` is kNoAccount.
   kInstrumentChanged = 64,
   kCredentialChanged,
   kAccountBound,
   kMarketChanged,  // An open extends the body to MarketOpen.
+  kPositionLimitSet = 84,
+  kInstrumentLimitsSet = 85,
+  kNextBalanceSet = 86,
+  kFirmChanged = 88,
+  kCreditRetained = 89,
 };
 
 struct TradeReport {
@@ -71,6 +79,84 @@ struct Transfer {
   RequestId request_id{};
   Money amount;
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
+};
+
+struct AccountOpening {
+  Transfer transfer;
+  /// A request has the FirmName in these 16 bytes instead, or zeros for the default firm.
+  FirmId firm_id = kDefaultFirm;
+  std::array<std::uint8_t, 14> padding{};
+};
+
+struct AccountOpeningRequest {
+  Transfer transfer;
+  FirmName firm_name{};
+};
+
+/// The next event deposits the amount to `recipient_id`, if `has_recipient`.
+struct CreditMove {
+  Transfer transfer;
+  AccountId recipient_id{};
+  Flag has_recipient = false;
+  std::array<std::uint8_t, 3> padding{};
+};
+
+struct BalanceChange {
+  Money balance;
+  Money difference;  // From the previous balance. The sequencer sets it.
+};
+
+struct FirmAssignment {
+  FirmName firm_name{};
+  FirmId firm_id = kDefaultFirm;  // The sequencer sets it.
+};
+
+/// Bounds, in shares, the day's position plus the open orders of one side.
+struct PositionLimit {
+  static constexpr std::uint32_t kUnlimited = UINT32_MAX;
+
+  Symbol symbol{};  // All zeros select each instrument that has no limit of its own.
+  AccountId account_id{};
+  InstrumentId instrument_id = kNoInstrument;  // The sequencer sets it.
+  std::uint16_t padding = 0;
+  std::uint32_t max_long = kUnlimited;
+  std::uint32_t max_short = kUnlimited;
+
+  [[nodiscard]] bool is_removal() const { return max_long == kUnlimited && max_short == kUnlimited; }
+};
+
+/// For the orders of every account. A limit of 0 is disabled.
+struct InstrumentLimits {
+  Symbol symbol{};
+  InstrumentId instrument_id{};  // The sequencer sets it.
+  std::uint16_t padding = 0;
+  Quantity max_order_quantity = 0;
+  Money max_order_notional;
+};
+
+/// For kNextBalanceSet, the balance that the next day starts with. For kCreditRetained, a bound of
+/// the account's use, which can exceed a lowered balance.
+struct AccountAmount {
+  AccountId account_id{};
+  Flag has_amount = true;  // False removes the account's amount.
+  std::array<std::uint8_t, 3> padding{};
+  Money amount;
+};
+
+enum class FirmAction : std::uint8_t {
+  kCreate,
+  kSetLimit,
+  kSetWarning,
+  kSuspend,
+  kKill,
+  kReinstate,
+};
+
+/// A request has the name, and the fields that `action` sets. An event has the whole firm.
+struct FirmChange {
+  Firm firm;
+  FirmAction action{};
+  std::array<std::uint8_t, 7> padding{};
 };
 
 struct SymbolRestriction {

@@ -69,6 +69,14 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kBalanceSet:
+    case EventType::kExposureModeSet:
+    case EventType::kFirmAssigned:
+    case EventType::kPositionLimitSet:
+    case EventType::kInstrumentLimitsSet:
+    case EventType::kNextBalanceSet:
+    case EventType::kFirmChanged:
+    case EventType::kCreditRetained:
       return true;
   }
   return false;  // This build lacks the type.

@@ -102,6 +102,14 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kBalanceSet:
+    case EventType::kExposureModeSet:
+    case EventType::kFirmAssigned:
+    case EventType::kPositionLimitSet:
+    case EventType::kInstrumentLimitsSet:
+    case EventType::kNextBalanceSet:
+    case EventType::kFirmChanged:
+    case EventType::kCreditRetained:
       break;
   }
 }

@@ -52,6 +52,8 @@ class RejectReason(IntEnum):
     EXPIRED = 0x10C
     STALE_CONTROL = 0x10D
     OUTCOME_UNKNOWN = 0x10E
+    POSITION_LIMIT = 0x120
+    FIRM_SUSPENDED = 0x128
 
 
 def parse_price(amount: str | Decimal) -> int:

@@ -17,6 +17,7 @@ inline constexpr ErrorKind kInvalidArgument{400, "invalid_argument"};
 inline constexpr ErrorKind kUnknownAccount{404, "unknown_account"};
 inline constexpr ErrorKind kUnknownInstrument{404, "unknown_instrument"};
 inline constexpr ErrorKind kUnknownLogin{404, "unknown_login"};
+inline constexpr ErrorKind kUnknownFirm{404, "unknown_firm"};
 inline constexpr ErrorKind kHistoryMismatch{409, "history_mismatch"};
 inline constexpr ErrorKind kNotRetained{410, "not_retained"};
 inline constexpr ErrorKind kUnavailable{503, "unavailable"};

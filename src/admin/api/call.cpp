@@ -12,6 +12,15 @@ ErrorKind get_error_kind(RequestStatus status) {
       return kUnknownInstrument;
     case RequestStatus::kUnknownLogin:
       return kUnknownLogin;
+    case RequestStatus::kUnknownFirm:
+      return kUnknownFirm;
+    case RequestStatus::kFirmLimitExceeded:
+      return {kConflict, "firm_limit_exceeded"};
+    case RequestStatus::kFirmMismatch:
+      return {kConflict, "firm_mismatch"};
+    case RequestStatus::kFirmBlocked:
+      return {kConflict, "firm_blocked"};
+    case RequestStatus::kFirmExists:
     case RequestStatus::kAccountExists:
     case RequestStatus::kInstrumentExists:
     case RequestStatus::kLoginExists:

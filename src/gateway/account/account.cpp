@@ -134,6 +134,11 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
   if (!get_context().day.get_rules().accepts_orders) {
     return RejectReason::kMarketClosed;
   }
+  if (const RiskSettings& settings = get_context().reference_data.get_risk_settings(); settings.has_order_rules()) [[unlikely]] {
+    if (const auto reason = check_risk_settings(terms, instrument.id, get_ledger(), settings)) {
+      return *reason;
+    }
+  }
   if (const RejectReason reason = risk_.check_terms(terms, instrument); reason != RejectReason{}) {
     return reason;
   }
@@ -147,8 +152,8 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
 }
 
 inline bool Account::approve_spend(const ClientRequest& request, const Reservation& reservation,
-                                   EngineId engine_id, MonotonicTime arrival_time) {
-  if (!risk_.try_spend(reservation, arrival_time)) {
+                                   EngineId engine_id, Side side, MonotonicTime arrival_time) {
+  if (!risk_.try_spend(reservation, is_buy(side), arrival_time)) {
     reject_request(request, RejectReason::kMessageRateLimit);
     return false;
   }
@@ -188,14 +193,19 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
     return engine.is_day_overdue() ? reject_request(request, RejectReason::kUnavailable)
                                    : HoldReason::kMarketOpen;
   }
+  if (has_position_check_) [[unlikely]] {
+    if (const auto hold_reason = check_position(request, *instrument, terms.side, terms.quantity)) {
+      return *hold_reason;
+    }
+  }
   const auto reservation = risk_.fit_enter(terms, *instrument, orders_);
   if (!reservation) {
-    return hold_or_reject(request, {compute_notional(terms.price, terms.quantity), 1});
+    return hold_or_reject(request, {compute_notional(terms.price, terms.quantity), 1}, terms.side);
   }
   if (reservation->is_truncated && may_get_release()) {
     return HoldReason::kReleases;  // They decide the highest price at which the sell executes.
   }
-  if (approve_spend(request, *reservation, instrument->engine_id, arrival_time)) {
+  if (approve_spend(request, *reservation, instrument->engine_id, terms.side, arrival_time)) {
     ids_.mark_used(request.order_id);
     const Order order{.id = request.order_id,
                       .instrument_id = instrument->id,
@@ -209,6 +219,9 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
                       .may_take_liquidity = true,
                       .requests_commit_time = request.requests_commit_time};
     orders_.send_enter(order, *reservation, get_ledger().limits.self_trade_prevention);
+    if (has_position_check_) [[unlikely]] {
+      position_check_->add_open_order(&order);
+    }
   }
   return HoldReason::kNone;
 }
@@ -243,22 +256,52 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
     if (!reservation) {
       const Money required = compute_notional(order.price, order.open_quantity) -
                              compute_notional(old_terms.price, old_terms.quantity);
-      return hold_or_reject(request, {required, 0});
+      return hold_or_reject(request, {required, 0}, order.side);
     }
     if (may_get_release()) {
       return HoldReason::kReleases;
     }
   }
-  if (approve_spend(request, *reservation, order.engine_id, arrival_time)) {
+  if (has_position_check_ && order.open_quantity > old_terms.quantity) [[unlikely]] {
+    const std::int64_t added_quantity = std::int64_t{order.open_quantity} - original->open_quantity;
+    if (const auto hold_reason = check_position(request, instrument, order.side, added_quantity)) {
+      return *hold_reason;
+    }
+  }
+  if (approve_spend(request, *reservation, order.engine_id, order.side, arrival_time)) {
+    if (has_position_check_) [[unlikely]] {
+      position_check_->add_open_order(&order);  // Both orders count until the answer.
+    }
     orders_.send_replace(order, *original, request.quantity, *reservation,
                          get_ledger().limits.self_trade_prevention);
   }
   return HoldReason::kNone;
 }
 
-HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required) {
-  const std::optional<RejectReason> reason = risk_.check_shortfall(required, orders_);
+HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required, Side side) {
+  const std::optional<RejectReason> reason = risk_.check_shortfall(required, is_buy(side), orders_);
   return reason ? reject_request(request, *reason) : HoldReason::kReleases;
+}
+
+std::optional<HoldReason> Account::check_position(const ClientRequest& request, const Instrument& instrument, Side side, std::int64_t added_quantity) {
+  const PositionLimit* const limit = get_context().reference_data.get_risk_settings().find_position_limit(get_id(), instrument.id);
+  if (limit == nullptr) {
+    return std::nullopt;
+  }
+  const std::uint32_t max_quantity = is_buy(side) ? limit->max_long : limit->max_short;
+  if (max_quantity == PositionLimit::kUnlimited) {
+    return std::nullopt;
+  }
+  const auto position = positions_->find_fenced_position(instrument, get_context().day.get_number());
+  if (!position) {
+    return positions_->get_state() == DayPositions::State::kUnavailable ? reject_request(request, RejectReason::kUnavailable) : HoldReason::kLogin;
+  }
+  if (position_check_->fits_limit(instrument.id, is_buy(side), *position, added_quantity, max_quantity)) {
+    return std::nullopt;
+  }
+  const std::optional<Usage> releasable = orders_.get_releasable();
+  const bool has_earlier_requests = !releasable || releasable->amount > 0 || releasable->order_count > 0;
+  return has_earlier_requests ? HoldReason::kReleases : reject_request(request, RejectReason::kPositionLimit);
 }
 
 HoldReason Account::reject_request(const ClientRequest& request, RejectReason reason) {
@@ -271,16 +314,19 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   const OrderResponse& message = response.message;
   const bool is_stale = message.outcome == Outcome::kRejected &&
                         message.code == to_underlying(RejectReason::kStaleEpoch);
-  if (epoch == get_epoch()) [[likely]] {
-    if (is_stale) [[unlikely]] {
-      ownership_.mark_epoch_stale();
-    }
-    // A release that precedes an engine's fence reply is part of that reply.
-    if (ownership_.is_active() || !ownership_.get_unfenced_engines()[to_underlying(engine_id)]) {
-      risk_.release_amount(message.released);
+  if (is_stale && epoch == get_epoch()) [[unlikely]] {
+    ownership_.mark_epoch_stale();
+  }
+  // A release that precedes an engine's fence reply is part of that reply.
+  const bool follows_fence = epoch == get_epoch() &&
+      (ownership_.is_active() || !ownership_.get_unfenced_engines()[to_underlying(engine_id)]);
+  if (follows_fence) [[likely]] {
+    risk_.release_amount(message.released);
+    if (get_ledger().is_net() || !ownership_.is_active()) [[unlikely]] {
+      risk_.apply_to_sides(response);
     }
   }
-  ids_.mark_used(orders_.on_response(response));
+  ids_.mark_used(has_position_check_ ? apply_counted_response(response, follows_fence) : orders_.on_response(response));
   if (is_stale) [[unlikely]] {
     // The engine cannot tell a kill from a move. A later grant proves that it was no move.
     if (ownership_.is_moved()) {
@@ -289,6 +335,24 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
       orders_.send_withheld_rejects(RejectReason::kAccountKilled);
     }
   }
+}
+
+// The activation counts the orders that are open then.
+[[gnu::noinline]] OrderId Account::apply_counted_response(const EngineResponse& response, bool follows_fence) {
+  const OrderResponse& message = response.message;
+  if (follows_fence && message.outcome == Outcome::kExecuted && orders_.find_order(message.order_id) != nullptr) {
+    position_check_->add_execution(message);
+  }
+  if (!ownership_.is_active()) {
+    return orders_.on_response(response);
+  }
+  position_check_->remove_open_order(orders_.find_order(message.order_id));
+  if (message.outcome == Outcome::kReplaced && orders_.find_order(message.order_id) != nullptr) {
+    position_check_->remove_open_order(orders_.find_order(message.get_original_order_id()));
+  }
+  const OrderId used_order_id = orders_.on_response(response);
+  position_check_->add_open_order(orders_.find_order(message.order_id));
+  return used_order_id;
 }
 
 void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime entry_time) {
@@ -309,7 +373,10 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTi
     on_first_fence_reply(engine_id, reply, commit_time);
   }
   if (reply.epoch == get_epoch()) {
-    risk_.add_fence_reply(reply.net_reserved);
+    risk_.add_fence_reply(reply);
+    if (position_check_) {
+      position_check_->add_fence_reply(engine_id, reply);
+    }
     ownership_.mark_fenced(engine_id);
     activate_if_complete();
   }
@@ -369,14 +436,33 @@ void Account::adopt_final_ledger() {
     ownership_.raise_ledger_sequence(base);
     risk_.set_ledger(*ledger);
     risk_.reset_exposure();
-    risk_.add_fence_reply(ledger->consumed);
+    risk_.add_fence_reply(ownership_.get_kill_fence().get_totals());
   }
 }
 
 void Account::activate_if_complete() {
-  if (ownership_.activate_if_complete()) {
-    risk_.apply_message_rate(get_context().now.monotonic);
+  if (!ownership_.activate_if_complete()) {
+    return;
   }
+  risk_.apply_message_rate(get_context().now.monotonic);
+  has_position_check_ = get_client().sink != nullptr && get_context().reference_data.get_risk_settings().has_position_limits(get_id());
+  if (has_position_check_) {
+    orders_.visit_current_orders([this](const Order& order) { position_check_->add_open_order(&order); });
+    set_positions(std::make_unique<DayPositions>(position_check_->get_fence_replies()));
+  } else {
+    position_check_.reset();
+  }
+}
+
+void Account::request_positions() {
+  if (ownership_.is_active() && !positions_) {
+    set_positions(std::make_unique<DayPositions>());
+  }
+}
+
+void Account::set_positions(std::unique_ptr<DayPositions> positions) {
+  ownership_.set_has_positions(positions != nullptr);
+  positions_ = std::move(positions);
 }
 
 void Account::start_day(std::uint32_t day_number) {
@@ -385,6 +471,9 @@ void Account::start_day(std::uint32_t day_number) {
     has_held_requests_ = false;
     orders_.send_withheld_rejects(RejectReason::kMarketClosed);
     ids_.start_day();
+    if (position_check_) {
+      position_check_->start_day();
+    }
     orders_.mark_previous_day_orders(~ownership_.get_unrestated_engines());
   }
   orders_.advance_day(day_number);
@@ -394,6 +483,9 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
   orders_.set_epoch(epoch);
   orders_.send_withheld_rejects(RejectReason::kAccountKilled);
   risk_.reset_exposure();
+  set_positions(nullptr);
+  position_check_ = std::make_unique<PositionCheck>(get_context().engines.size());
+  has_position_check_ = true;
   ownership_.start_epoch({.cancel_on_disconnect = cancel_on_disconnect,
                           .is_sessionless = get_client().sink == nullptr,
                           .account_id = get_id(),
@@ -402,6 +494,7 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
 
 void Account::deactivate(AccountState state) {
   ownership_.deactivate(state, get_ledger_sequence());
+  set_positions(nullptr);
   if (state == AccountState::kMoved) {
     orders_.stop_reductions();
     scheduler_.get_reductions().discard_deferred_reductions(ownership_.get_move_reject_reason());

@@ -120,12 +120,20 @@ class OrderTracker {
     const Order* const order = orders_.find(order_id);
     return order != nullptr && !order->is_of_previous_day ? order : nullptr;
   }
+  void visit_current_orders(const std::function<void(const Order&)>& visit) {
+    orders_.visit_entries([&](const Order& order) {
+      if (!order.is_of_previous_day) {
+        visit(order);
+      }
+    });
+  }
   void prefetch_order(OrderId order_id) const { orders_.prefetch(order_id); }
 
   /// Returns the most that can still be released for the oldest undecided request, or std::nullopt
   /// if there is no bound.
   [[nodiscard]] std::optional<Usage> get_releasable() const;
   [[nodiscard]] Usage get_later_released() const { return bound_.get_later_released(); }
+  [[nodiscard]] Money get_later_released(bool is_buy) const { return bound_.get_later_released(is_buy); }
   /// Returns whether unanswered requests may close `order` or execute against it.
   [[nodiscard]] bool may_change_order(const Order& order) const;
   /// Returns whether an unanswered order may execute against the account's own orders.

@@ -32,7 +32,9 @@ class KillFence {
       return false;
     }
     unanswered_engines_.reset(to_underlying(engine_id));
-    net_reserved_ += reply.net_reserved;
+    totals_.net_reserved += reply.net_reserved;
+    totals_.buy_counter += reply.buy_counter;
+    totals_.sell_counter += reply.sell_counter;
     return true;
   }
 
@@ -40,8 +42,11 @@ class KillFence {
   /// order is open then, so the trades have consumed exactly what is reserved.
   [[nodiscard]] bool is_ledger_final(const AccountLedger& ledger) const {
     return epoch_ != Epoch{} && ledger.epoch == epoch_ && unanswered_engines_.none() &&
-           ledger.consumed == net_reserved_;
+           ledger.consumed == totals_.net_reserved;
   }
+
+  /// Has only the sums of the replies' counters.
+  [[nodiscard]] const FenceReply& get_totals() const { return totals_; }
 
   /// `ledger` is a snapshot, which may predate the kill or the last trades.
   void set_ledger(const AccountLedger& ledger, MonotonicTime load_time) {
@@ -59,7 +64,7 @@ class KillFence {
  private:
   Epoch epoch_{};
   EngineSet unanswered_engines_;
-  MoneyCounter net_reserved_;
+  FenceReply totals_;
   std::unique_ptr<AccountLedger> ledger_;
   MonotonicTime load_time_;  // When `ledger_` was requested.
 };

@@ -46,6 +46,10 @@ class OwnershipState {
   /// Returns true once, when are_engines_overdue becomes true.
   [[nodiscard]] bool update_overdue_engines();
 
+  /// A trade report reads this flag, which shares the cache line of `has_ledger`.
+  void set_has_positions(bool has_positions) { has_positions_ = has_positions; }
+  [[nodiscard]] bool has_positions() const { return has_positions_; }
+
   void mark_epoch_stale() { is_epoch_stale_ = true; }
   /// Precedes a move that may be for a withdrawal, so that no reject claims another session.
   void mark_move_unconfirmed() { move_reject_reason_ = RejectReason::kUnavailable; }
@@ -119,6 +123,7 @@ class OwnershipState {
 
   AccountState state_ = AccountState::kAcquiring;
   bool has_ledger_ = false;
+  bool has_positions_ = false;
   bool is_epoch_stale_ = false;
   RejectReason move_reject_reason_ = RejectReason::kStaleEpoch;
   std::unique_ptr<Takeover> takeover_;

@@ -68,9 +68,30 @@ void add_balance(const Account& account, ouch::AccountQueryResponse& response) {
     const AccountLedger& ledger = account.get_ledger();
     response.balance = ledger.balance;
     response.filled = ledger.filled;
+    if (ledger.is_net()) {
+      response.buy_exposure = account.get_risk().get_exposure(true);
+      response.sell_exposure = account.get_risk().get_exposure(false);
+    }
     response.stream_sequence = account.get_ledger_sequence();
     // An epoch identifies one session, and every login during a kill would share the kill's.
     response.epoch = account.get_epoch() == Epoch{} ? std::nullopt : std::optional{ledger.epoch};
+  }
+}
+
+/// Returns whether the account has yet to load the positions that `request` needs.
+bool awaits_positions(const Account& account, const ouch::AccountQuery& request) {
+  const DayPositions* const positions = account.find_positions();
+  return request.position_symbol && (positions == nullptr || positions->get_state() < DayPositions::State::kLoaded);
+}
+
+// P3: the positions have the same events as the ledger.
+void add_position(const Account& account, InstrumentId instrument_id, ouch::AccountQueryResponse& response) {
+  const DayPositions* const positions = account.find_positions();
+  if (positions != nullptr && positions->get_state() == DayPositions::State::kLoaded) {
+    const Position position = positions->get_position(instrument_id);
+    response.bought_quantity = position.bought_quantity;
+    response.sold_quantity = position.sold_quantity;
+    response.stream_sequence = account.get_ledger_sequence();
   }
 }
 
@@ -147,7 +168,7 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
     return false;
   }
   if (!account.was_killed_at(arrival_time)) {
-    return account.get_state() == AccountState::kActive;
+    return account.get_state() == AccountState::kActive && !awaits_positions(account, request);
   }
   if (account.has_final_ledger()) {
     return !request.is_balance_query || account.get_killed_load_time() >= arrival_time ||
@@ -205,6 +226,11 @@ void AccountQueries::discard_queries(const Account& account) {
     waiting_count_ -= entry->second.queries.size();
     queues_.erase(entry);
   }
+}
+
+bool AccountQueries::needs_positions(const Account& account) const {
+  const auto entry = queues_.find(&account);
+  return entry != queues_.end() && !entry->second.queries.empty() && entry->second.queries.front().request.position_symbol;
 }
 
 bool AccountQueries::is_waiting_for_fence(const Account& account) const {
@@ -350,15 +376,19 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_restated && account.get_state() == AccountState::kActive) {
     response.epoch = account.get_epoch();
   }
-  if (request.is_restated || request.is_balance_query) {
+  if (request.is_restated || request.is_balance_query || request.position_symbol) {
     response.trading_day = context_.day.get_number();
     response.day_start_time = context_.day.get_start_time(context_.now).time_since_epoch().count();
   }
   if (request.is_balance_query) {
     add_balance(account, response);
   }
+  if (request.position_symbol) {
+    const Instrument* const instrument = context_.reference_data.find_instrument(*request.position_symbol);
+    add_position(account, instrument == nullptr ? kNoInstrument : instrument->id, response);
+  }
   if (account.get_state() == AccountState::kMoved && queue.is_day_output_due() &&
-      !request.is_balance_query) {
+      !request.is_balance_query && !request.position_symbol) {
     reject_query(account, RejectReason::kStaleEpoch);  // An answer would pass for an end marker.
   } else {
     queue.client->on_query_answer(response);

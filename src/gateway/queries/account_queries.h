@@ -30,6 +30,8 @@ class AccountQueries {
                          std::span<const Epoch> epochs, ReplayStatus status, Sequence day_start);
   void discard_queries(const Account& account);
 
+  /// Returns whether the oldest waiting query is for a position.
+  [[nodiscard]] bool needs_positions(const Account& account) const;
   /// Returns whether the replay of the day has yet to send kFenced.
   [[nodiscard]] bool is_waiting_for_fence(const Account& account) const;
   /// Sends kFenced with `order_id` for a moved account, unless its fence replies came first.

@@ -22,6 +22,8 @@ class Exposure {
   void reserve_withdrawal(Money amount) { pending_withdrawals_ += amount; }
   void release_withdrawal(Money amount) { pending_withdrawals_ -= amount; }
 
+  [[nodiscard]] Money get_pending_withdrawals() const { return pending_withdrawals_; }
+
   /// Valid once every engine's fence reply has been added.
   [[nodiscard]] Money get_reserved(const AccountLedger& ledger) const {
     return (net_reserved_ - ledger.consumed) + pending_withdrawals_;

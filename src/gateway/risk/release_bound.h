@@ -64,6 +64,7 @@ class ReleaseBound {
   void on_oldest_request_decided() {
     releasable_ += later_releases_.front().releasable;
     later_released_ -= later_releases_.front().released;
+    later_released_buys_ -= later_releases_.front().released_buys;
     later_releases_.pop_front();
     ++oldest_position_;
     --held_count_;
@@ -74,11 +75,14 @@ class ReleaseBound {
     (later == nullptr ? releasable_ : later->releasable) += max_release;
   }
 
-  void on_request_answered(RequestPosition position, Usage max_release, Usage released) {
+  void on_request_answered(RequestPosition position, Usage max_release, Usage released, bool is_buy) {
     if (LaterRelease* const later = find_later_release(position)) [[unlikely]] {
       later->releasable -= max_release;
       later->released += released;
       later_released_ += released;
+      const Money buys{is_buy ? static_cast<std::int64_t>(released.amount) : 0};
+      later->released_buys += buys;
+      later_released_buys_ += buys;
     } else {
       releasable_ -= max_release;
     }
@@ -88,11 +92,16 @@ class ReleaseBound {
   [[nodiscard]] Usage get_releasable() const { return releasable_; }
   /// Returns what the later requests have released. The oldest undecided one must not use it.
   [[nodiscard]] Usage get_later_released() const { return later_released_; }
+  /// Returns the part of that amount that one side has released.
+  [[nodiscard]] Money get_later_released(bool is_buy) const {
+    return is_buy ? later_released_buys_ : Money{static_cast<std::int64_t>(later_released_.amount)} - later_released_buys_;
+  }
 
  private:
   struct LaterRelease {
     Usage releasable;
     Usage released;
+    Money released_buys;  // A part of `released`.
   };
 
   /// Returns null if no held request precedes `position`.
@@ -107,6 +116,7 @@ class ReleaseBound {
   std::uint32_t held_count_ = 0;
   /// For each held request, the share of the reductions between it and the next.
   boost::circular_buffer<LaterRelease> later_releases_;
+  Money later_released_buys_;
 };
 
 }  // namespace kestrel::gateway

@@ -4,7 +4,7 @@
 
 namespace kestrel::gateway {
 
-std::optional<RejectReason> RiskCheck::check_shortfall(Usage required,
+std::optional<RejectReason> RiskCheck::check_shortfall(Usage required, bool is_buy,
                                                        const OrderTracker& orders) const {
   const std::optional<Usage> releasable = orders.get_releasable();
   const std::int64_t max_count = required.order_count > 0 ? ledger_.limits.max_open_orders : 0;
@@ -15,16 +15,31 @@ std::optional<RejectReason> RiskCheck::check_shortfall(Usage required,
                          order_count - releasable->order_count < max_count;
     return may_fit ? std::nullopt : std::optional{RejectReason::kOpenOrderLimit};
   }
-  const Money available = get_available_in_order(orders);
-  if (required.amount > (ledger_.balance - ledger_.filled).units ||
+  // In net mode, an unanswered order of the other side can credit at most what it may release.
+  const Money available = get_available_in_order(is_buy, orders);
+  if ((!ledger_.is_net() && required.amount > (ledger_.balance - ledger_.filled).units) ||
       (releasable && required.amount > available.units + releasable->amount)) {
     return RejectReason::kInsufficientBalance;
   }
   return std::nullopt;
 }
 
+void RiskCheck::apply_to_sides(const EngineResponse& response) {
+  const OrderResponse& message = response.message;
+  if (message.outcome != Outcome::kRejected && message.outcome != Outcome::kIgnored) {
+    net_exposure_.apply_response(message, message.is_buy);
+  } else if (response.request) {
+    net_exposure_.apply_response(message, response.request->is_buy);
+  }
+}
+
+Money RiskCheck::get_exposure(bool is_buy) const {
+  return ledger_.is_net() ? net_exposure_.get_exposure(ledger_, is_buy) + exposure_.get_pending_withdrawals()
+                          : ledger_.filled + get_reserved();
+}
+
 bool RiskCheck::reserve_withdrawal(const Transfer& withdrawal, const OrderTracker& orders) {
-  if (withdrawal.amount > get_available_in_order(orders)) {
+  if (withdrawal.amount > std::min(get_available_in_order(true, orders), get_available_in_order(false, orders))) {
     return false;
   }
   exposure_.reserve_withdrawal(withdrawal.amount);
@@ -42,6 +57,7 @@ void RiskCheck::release_withdrawal(RequestId request_id) {
 
 void RiskCheck::reset_exposure() {
   exposure_ = {};
+  net_exposure_ = {};
   withdrawals_.clear();
 }
 

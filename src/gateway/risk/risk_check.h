@@ -5,6 +5,7 @@
 
 #include "gateway/orders/order_tracker.h"
 #include "gateway/risk/exposure.h"
+#include "gateway/risk/net_exposure.h"
 #include "gateway/risk/order_checks.h"
 #include "gateway/risk/reservation.h"
 #include "gateway/scheduling/rate_limiter.h"
@@ -35,8 +36,8 @@ class RiskCheck {
     if (limits.max_open_orders != 0 && get_order_count_in_order(orders) >= limits.max_open_orders) {
       return std::nullopt;
     }
-    return compute_reservation(terms, compute_max_sell_price(instrument, terms.quantity, limits),
-                               get_available_in_order(orders));
+    return compute_reservation(terms, get_max_sell_price(instrument, terms.quantity, orders),
+                               get_available_in_order(is_buy(terms.side), orders));
   }
   /// `order` replaces `old_terms`, and its chain has `chain_quantity`.
   [[nodiscard]] std::optional<Reservation> fit_replace(const OrderTerms& old_terms,
@@ -45,28 +46,33 @@ class RiskCheck {
                                                        const OrderTracker& orders) const {
     const Price max_sell_price =
         order.may_take_liquidity
-            ? compute_max_sell_price(instrument, chain_quantity, ledger_.limits)
+            ? get_max_sell_price(instrument, chain_quantity, orders)
             : order.price;
     return compute_replace_reservation(old_terms, {order.side, order.price, order.open_quantity},
-                                       max_sell_price, get_available_in_order(orders));
+                                       max_sell_price, get_available_in_order(is_buy(order.side), orders));
   }
 
   /// `required` does not fit now. Returns a reason only if it cannot fit in request order: once
   /// every earlier request has taken effect, and no later one has.
-  [[nodiscard]] std::optional<RejectReason> check_shortfall(Usage required,
+  [[nodiscard]] std::optional<RejectReason> check_shortfall(Usage required, bool is_buy,
                                                             const OrderTracker& orders) const;
 
   /// P1: the exposure includes an order before any engine can see it. Returns false, and reserves
   /// nothing, if the message rate limit is exceeded.
-  [[nodiscard]] bool try_spend(const Reservation& reservation, MonotonicTime arrival_time) {
+  [[nodiscard]] bool try_spend(const Reservation& reservation, bool is_buy, MonotonicTime arrival_time) {
     if (!rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, arrival_time)) {
       return false;
     }
     exposure_.reserve(reservation.amount);
+    if (ledger_.is_net()) [[unlikely]] {
+      net_exposure_.reserve_amount(is_buy, reservation.amount);
+    }
     return true;
   }
   /// `amount` must come from a committed engine response.
   void release_amount(Money amount) { exposure_.release(amount); }
+  /// An account that is active in gross mode skips this, so a switch to net mode needs a new epoch.
+  void apply_to_sides(const EngineResponse& response);
 
   /// Returns false, and reserves nothing, unless `withdrawal` fits ahead of the held requests.
   [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal, const OrderTracker& orders);
@@ -76,7 +82,10 @@ class RiskCheck {
   /// Counts the exposure anew. Each earlier order is in a fence reply, and each earlier withdrawal
   /// precedes the grant or has failed.
   void reset_exposure();
-  void add_fence_reply(MoneyCounter net_reserved) { exposure_.add_fence_reply(net_reserved); }
+  void add_fence_reply(const FenceReply& reply) {
+    exposure_.add_fence_reply(reply.net_reserved);
+    net_exposure_.add_fence_reply(reply);
+  }
   void set_ledger(const AccountLedger& ledger) { ledger_ = ledger; }
   /// P3: returns false if `event` does not continue the ledger's chain.
   [[nodiscard]] bool apply_event(const StreamEvent& event) {
@@ -88,17 +97,37 @@ class RiskCheck {
   }
 
   [[nodiscard]] const AccountLedger& get_ledger() const { return ledger_; }
-  /// Includes what reductions have released by overtaking the held requests.
-  [[nodiscard]] Money get_available() const { return exposure_.get_available(ledger_); }
+  /// Returns what counts against the balance for an order of one side, withdrawals included.
+  [[nodiscard]] Money get_exposure(bool is_buy) const;
+  /// Returns what fits both sides. Includes what reductions have released by overtaking the held
+  /// requests.
+  [[nodiscard]] Money get_available() const {
+    return ledger_.balance - std::max(get_exposure(true), get_exposure(false));
+  }
+  /// Returns what would be available if no order were open. In net mode, this is a bound.
+  [[nodiscard]] Money get_max_withdrawal() const { return ledger_.balance - (ledger_.is_net() ? Money{} : ledger_.filled); }
   [[nodiscard]] Money get_reserved() const { return exposure_.get_reserved(ledger_); }
   [[nodiscard]] bool has_withdrawals() const { return !withdrawals_.empty(); }
   [[nodiscard]] RateLimiter& get_rate_limiter() { return rate_limiter_; }
   [[nodiscard]] const RateLimiter& get_rate_limiter() const { return rate_limiter_; }
 
  private:
+  [[nodiscard]] Price get_max_sell_price(const Instrument& instrument, Quantity quantity, const OrderTracker& orders) const {
+    const Price price = compute_max_sell_price(instrument, quantity, ledger_.limits);
+    const RiskSettings& settings = orders.get_context().reference_data.get_risk_settings();
+    if (settings.has_order_rules()) [[unlikely]] {
+      const Money limit = settings.get_instrument_limits(instrument.id).max_order_notional;
+      return std::min(price, compute_max_sell_price(instrument, quantity, {.max_order_notional = limit}));
+    }
+    return price;
+  }
+
   // Both leave out what later reductions have released.
-  [[nodiscard]] Money get_available_in_order(const OrderTracker& orders) const {
-    return get_available() - Money{static_cast<std::int64_t>(orders.get_later_released().amount)};
+  [[nodiscard]] Money get_available_in_order(bool is_buy, const OrderTracker& orders) const {
+    if (ledger_.is_net()) [[unlikely]] {
+      return ledger_.balance - get_exposure(is_buy) - orders.get_later_released(is_buy);
+    }
+    return exposure_.get_available(ledger_) - Money{static_cast<std::int64_t>(orders.get_later_released().amount)};
   }
   [[nodiscard]] static std::int64_t get_order_count_in_order(const OrderTracker& orders) {
     return orders.get_order_count() + orders.get_later_released().order_count;
@@ -107,6 +136,7 @@ class RiskCheck {
   // An order touches `exposure_` and the first 64 bytes of `ledger_`. See Account for their lines.
   Exposure exposure_;
   AccountLedger ledger_;
+  NetExposure net_exposure_;  // Follows the `carried_position` that it reads.
   RateLimiter rate_limiter_;
   std::vector<Transfer> withdrawals_;  // Reserved.
 };

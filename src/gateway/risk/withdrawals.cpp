@@ -121,10 +121,10 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
   if (account->reserve_withdrawal({waiting.request.request_id, waiting.request.amount})) {
     return RequestStatus::kOk;
   }
-  if (waiting.request.amount > account->get_ledger().balance - account->get_ledger().filled) {
+  if (waiting.request.amount > account->get_risk().get_max_withdrawal()) {
     return RequestStatus::kInsufficientBalance;
   }
-  if (waiting.request.amount <= account->get_available()) {
+  if (waiting.request.amount <= account->get_risk().get_available()) {
     return wait_status;  // It needs the release of a reduction that follows a held request.
   }
   // A refusal is final, and the releases of a confirmed cancel, band or close may be in transit.

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "core/serialization.h"
+#include "sequencer/exchange_state.h"
+
+namespace kestrel {
+
+/// Keeps each account's use at most at its balance or its retained credit, so that its firm cannot
+/// grant the same credit twice. A lowered balance first retains all of the old one. Each engine
+/// reports the account's counters when it applies the change, and their sum then replaces it: from
+/// there on, the use falls or stays within the new balance. See journal/firms.md.
+class RetainedCredits {
+ public:
+  /// `event` is a kBalanceSet or kExposureModeSet, and is the next to be published. It will be
+  /// forwarded to `engines`.
+  void begin_measurement(ExchangeState& state, const StreamEvent& event, EngineMask engines);
+  void on_usage_report(ExchangeState& state, EngineId engine_id, const UsageReport& report);
+  /// The account's use is known to be within its balance.
+  void release_credit(ExchangeState& state, AccountId account_id);
+  /// Releases one account for a new day. Returns false if none is left.
+  [[nodiscard]] bool release_next_credit(ExchangeState& state);
+
+  [[nodiscard]] bool is_empty() const { return measurements_.empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, measurements_); }
+  void load_state(Bytes& checkpoint) { load_field(checkpoint, measurements_); }
+
+ private:
+  struct Measurement {
+    Sequence sequence{};  // Of the account's newest change. Reports for earlier ones are ignored.
+    EngineMask awaited_engines = 0;
+    /// A bound from before the change. The reports can exceed it, because a trade after one engine's
+    /// report counts as both open and filled.
+    Money max_use;
+    Money open_amount;
+    MoneyCounter buy_counter;
+  };
+
+  std::map<AccountId, Measurement> measurements_;
+};
+
+}  // namespace kestrel
