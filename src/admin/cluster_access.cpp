@@ -116,11 +116,20 @@ ApiResult<Sequence> ClusterAccess::visit_reference_data(
     lock.lock();
     for (const StreamEvent& event : get_events_after(snapshot->events, reference_sequence_)) {
       reference_data_.apply_event(event);
+      trading_day_.apply_event(event);
     }
     reference_sequence_ = std::max(reference_sequence_, snapshot->sequence);
   }
   visit(reference_data_);
   return reference_sequence_;
+}
+
+ApiResult<TradingDay> ClusterAccess::fetch_trading_day(ClusterReader& reader,
+                                                       Sequence min_sequence) {
+  TradingDay day{genesis_};
+  KESTREL_RETURN_IF_ERROR(visit_reference_data(reader, min_sequence,
+                                               [&](const ReferenceData&) { day = trading_day_; }));
+  return day;
 }
 
 std::shared_ptr<const Deployment> ClusterAccess::load_current_deployment() {

@@ -7,6 +7,7 @@
 #include "admin/queries/cluster_reader.h"
 #include "admin/queries/stream_end_cache.h"
 #include "stream/reference_data.h"
+#include "stream/trading_day.h"
 
 namespace kestrel {
 class EventLoop;
@@ -58,6 +59,10 @@ class ClusterAccess {
       ClusterReader& reader, Sequence min_sequence,
       const std::function<void(const ReferenceData&)>& visit);
 
+  /// Returns the day at `min_sequence` or a later one.
+  [[nodiscard]] ApiResult<TradingDay> fetch_trading_day(ClusterReader& reader,
+                                                        Sequence min_sequence);
+
   /// Has the config file's current hosts and nodes, so that added ones appear without a restart.
   /// The settings are those with which this node started.
   [[nodiscard]] std::shared_ptr<const Deployment> load_current_deployment();
@@ -78,8 +83,9 @@ class ClusterAccess {
   std::shared_ptr<const Deployment> deployment_;
   std::vector<std::unique_ptr<ClusterReader>> idle_readers_;  // At most one for each HTTP thread.
 
-  std::mutex reference_mutex_;  // Guards the next two members.
+  std::mutex reference_mutex_;  // Guards the next three members.
   ReferenceData reference_data_;
+  TradingDay trading_day_{genesis_};
   Sequence reference_sequence_;
 };
 

@@ -25,8 +25,9 @@ Json describe_report(const TradeReport& report) {
 Json describe_transfer(const StreamEvent& event) {
   const auto transfer = event.get_body<Transfer>();
   Json result{{"amount", format_money(transfer.amount)},
-          {"request_key", format_request_key(transfer.request_id)}};
-  if (const auto move = event.get_body<CreditMove>(); event.type == EventType::kWithdrawal && move.has_recipient) {
+              {"request_key", format_request_key(transfer.request_id)}};
+  if (const auto move = event.get_body<CreditMove>();
+      event.type == EventType::kWithdrawal && move.has_recipient) {
     result["to_account_id"] = move.recipient_id;
   }
   return result;
@@ -74,14 +75,18 @@ struct BodyDescriber {
     return {{"balance", format_money(body.balance)}, {"difference", format_money(body.difference)}};
   }
   Json operator()(ExposureMode body) const { return {{"mode", get_mode_name(body)}}; }
-  Json operator()(const FirmAssignment& body) const { return {{"firm", trim_text(body.firm_name)}}; }
+  Json operator()(const FirmAssignment& body) const {
+    return {{"firm", trim_text(body.firm_name)}};
+  }
   Json operator()(const PositionLimit& body) const { return describe_position_limit(body); }
   Json operator()(const InstrumentLimits& body) const {
-    return {{"symbol", trim_text(body.symbol)}, {"max_order_quantity", body.max_order_quantity},
+    return {{"symbol", trim_text(body.symbol)},
+            {"max_order_quantity", body.max_order_quantity},
             {"max_order_notional", format_money(body.max_order_notional)}};
   }
   Json operator()(const AccountAmount& body) const {
-    return {{"account_id", body.account_id}, {"amount", body.has_amount ? Json(format_money(body.amount)) : Json()}};
+    return {{"account_id", body.account_id},
+            {"amount", body.has_amount ? Json(format_money(body.amount)) : Json()}};
   }
   Json operator()(const FirmChange& body) const { return describe_firm(body.firm); }
 

@@ -22,7 +22,8 @@ using Json = nlohmann::ordered_json;
 
 inline constexpr std::array<std::string_view, 2> kExposureModeNames{"gross", "net"};
 [[nodiscard]] inline std::string_view get_mode_name(ExposureMode mode) {
-  return to_underlying(mode) < kExposureModeNames.size() ? kExposureModeNames[to_underlying(mode)] : "unknown";
+  return to_underlying(mode) < kExposureModeNames.size() ? kExposureModeNames[to_underlying(mode)]
+                                                         : "unknown";
 }
 
 /// Returns the node name, or null for kNoGateway.

@@ -15,8 +15,9 @@ namespace {
 // completed requests, the filter, the instruments, the accounts and the logins. The ids that an
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
-// ancestor generations. Version 6 appends the day's start time, and version 7 a count and the reference events. A genesis is written in the oldest
-// version from 4 that holds it, so that its fingerprint stays the same.
+// ancestor generations. Version 6 appends the day's start time, and version 7 a count and the
+// reference events. A genesis is written in the oldest version from 4 that holds it, so that its
+// fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
 constexpr std::uint64_t kFormatVersion = 7;
@@ -176,7 +177,7 @@ class BodyDecoder {
         is_version_3_{version == 3},
         has_totals_{version > kUncountedFormatVersion},
         has_day_start_time_{version > kUntimedFormatVersion},
- has_events_{version > kEventlessFormatVersion} {}
+        has_events_{version > kEventlessFormatVersion} {}
 
   bool decode_body(Genesis& genesis) {
     BodyHeader header;
@@ -195,7 +196,8 @@ class BodyDecoder {
            consume_elements(header.instrument_count, genesis.instruments) &&
            consume_elements(header.account_count, genesis.accounts) &&
            consume_elements(header.login_count, genesis.logins) && consume_totals(genesis) &&
-           (!has_day_start_time_ || consume_element(genesis.day_start_time)) && (!has_events_ || consume_events(genesis)) && bytes_.empty();
+           (!has_day_start_time_ || consume_element(genesis.day_start_time)) &&
+           (!has_events_ || consume_events(genesis)) && bytes_.empty();
   }
 
  private:

@@ -70,6 +70,10 @@ struct Firm {
     constexpr std::uint8_t kDefaultWarningPercent = 80;
     return warning_percent == 0 ? kDefaultWarningPercent : warning_percent;
   }
+  /// Returns whether `use` has reached the warning threshold of `maximum`.
+  [[nodiscard]] bool is_near_limit(Money use, Money maximum) const {
+    return use > Money{} && 100.0L * use.units >= 1.0L * get_warning_percent() * maximum.units;
+  }
 };
 
 using PasswordHash = std::array<std::uint8_t, 32>;  // Keyed BLAKE2b.

@@ -138,7 +138,8 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kOrders, orders_);
   save_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
   save_optional_section(checkpoint, SectionTag::kFeed, feed_);
-  save_optional_section(checkpoint, SectionTag::kInstrumentControls, stamps_.get_instrument_controls());
+  save_optional_section(checkpoint, SectionTag::kInstrumentControls,
+                        stamps_.get_instrument_controls());
 }
 
 void Engine::load_state(Bytes& checkpoint) {
@@ -152,7 +153,8 @@ void Engine::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
   feed_.clear_state();
   std::ignore = try_load_section(checkpoint, SectionTag::kFeed, feed_);
-  load_optional_section(checkpoint, SectionTag::kInstrumentControls, stamps_.get_instrument_controls());
+  load_optional_section(checkpoint, SectionTag::kInstrumentControls,
+                        stamps_.get_instrument_controls());
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
@@ -176,7 +178,8 @@ Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {
     return {};
   }
   const EngineAccount& account = accounts_.read_account(index);
-  return {account.net_reserved, orders_.get_account_orders(index).count, account.side_counters[1], account.side_counters[0]};
+  return {account.net_reserved, orders_.get_account_orders(index).count, account.side_counters[1],
+          account.side_counters[0]};
 }
 
 inline AccountIndex Engine::get_account_index(AccountId account_id) {
@@ -209,8 +212,8 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
 
 Bytes Engine::apply_next_command(Bytes messages) {
   const Bytes message = consume_message(messages);
-  const bool is_known = SequencerToEngine::visit_message(
-      message, [&](const auto& command) { on_command(command); });
+  const bool is_known =
+      SequencerToEngine::visit_message(message, [&](const auto& command) { on_command(command); });
   KESTREL_ASSERT(is_known, "a peer sent message type {}", get_message_type(message));
   return messages;
 }
@@ -364,7 +367,8 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
     expired_count_.add();
     return RejectReason::kExpired;
   }
-  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index, instrument_id)) [[unlikely]] {
+  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index, instrument_id))
+      [[unlikely]] {
     stale_control_count_.add();
     return RejectReason::kStaleControl;
   }
@@ -568,8 +572,10 @@ void Engine::apply_control(AccountId account_id, Sequence sequence) {
 
 void Engine::report_usage(const StreamEvent& event) {
   const AccountTotals totals = get_account_totals(event.account_id);
-  channels_.send_message(make_sequencer_node(), UsageReport{.account_id = event.account_id, .sequence = event.sequence,
-      .buy_counter = totals.buy_counter, .sell_counter = totals.sell_counter});
+  channels_.send_message(make_sequencer_node(), UsageReport{.account_id = event.account_id,
+                                                            .sequence = event.sequence,
+                                                            .buy_counter = totals.buy_counter,
+                                                            .sell_counter = totals.sell_counter});
 }
 
 void Engine::on_command(const FirmControl& control) {

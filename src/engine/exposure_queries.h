@@ -19,7 +19,8 @@ inline void answer_exposure_request(const Engine& engine, const Datagram& datagr
   boost::container::static_vector<EngineExposure, kMaxExposureCount> exposures;
   while (const auto account_id = consume_value<AccountId>(payload)) {
     const auto totals = engine.get_account_totals(*account_id);
-    exposures.push_back({*account_id, totals.open_order_count, totals.net_reserved, totals.buy_counter, totals.sell_counter});
+    exposures.push_back({*account_id, totals.open_order_count, totals.net_reserved,
+                         totals.buy_counter, totals.sell_counter});
   }
   header.tag = request->tag;
   transport.send(datagram.source, MessageKind::kExposureReply, to_bytes(header),

@@ -44,13 +44,16 @@ class StampTable {
     return age + kOrderDeadline.count() > 2 * kOrderDeadline.count();
   }
 
-  /// Returns whether the gateway checked its request without the newest control of its account or instrument.
+  /// Returns whether the gateway checked its request without the newest control of its account or
+  /// instrument.
   [[nodiscard]] bool precedes_control(GatewayId gateway_id, const EngineAccountTable& accounts,
-                                      AccountIndex account_index, InstrumentId instrument_id) const {
+                                      AccountIndex account_index,
+                                      InstrumentId instrument_id) const {
     const Sequence sequence = get_stamp(gateway_id).sequence;
     // The first comparison usually saves a cache miss.
     return sequence < newest_control_sequence_ &&
-           (sequence < accounts.read_control(account_index).control_sequence || sequence < get_control_sequence(instrument_id));
+           (sequence < accounts.read_control(account_index).control_sequence ||
+            sequence < get_control_sequence(instrument_id));
   }
 
   /// Returns whether the gateway's request belongs to an earlier trading day.
@@ -60,7 +63,9 @@ class StampTable {
 
   /// They have a checkpoint section of their own.
   [[nodiscard]] InstrumentControls& get_instrument_controls() { return instrument_controls_; }
-  [[nodiscard]] const InstrumentControls& get_instrument_controls() const { return instrument_controls_; }
+  [[nodiscard]] const InstrumentControls& get_instrument_controls() const {
+    return instrument_controls_;
+  }
 
   void save_state(CheckpointWriter& checkpoint) const {
     save_fields(checkpoint, stamps_, newest_control_sequence_, open_sequence_);

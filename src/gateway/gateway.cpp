@@ -262,7 +262,8 @@ void Gateway::load_positions(Account& account) {
   }
   if (gateway::DayPositions* const positions = account.find_positions();
       positions != nullptr && positions->get_state() == gateway::DayPositions::State::kUnloaded) {
-    positions->start_load(stream_, node_.genesis, account.get_ledger(), [this, &account] { accounts_.mark_changed(account); });
+    positions->start_load(stream_, node_.genesis, account.get_ledger(),
+                          [this, &account] { accounts_.mark_changed(account); });
   }
 }
 
@@ -346,7 +347,8 @@ void Gateway::on_control_event(const StreamEvent& event) {
   if (account == nullptr) {
     return;
   }
-  const bool was_gross = account->get_state() == AccountState::kActive && !account->get_ledger().is_net();
+  const bool was_gross =
+      account->get_state() == AccountState::kActive && !account->get_ledger().is_net();
   apply_account_event(event);
   if (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled) {
     ownership_.on_epoch_event(*account, event);
@@ -447,6 +449,7 @@ void Gateway::run_periodic_tasks() {
   order_id_lookups_.run_timers();
   withdrawals_.decide_requests();
   reconciler_.start_comparisons(kPeriodicTaskInterval + delay);
+  usage_monitor_.visit_accounts(kPeriodicTaskInterval + delay);
   publish_status();
 }
 

@@ -14,6 +14,7 @@
 #include "gateway/ownership/reconciler.h"
 #include "gateway/queries/account_queries.h"
 #include "gateway/queries/order_id_lookups.h"
+#include "gateway/risk/usage_monitor.h"
 #include "gateway/risk/withdrawals.h"
 #include "gateway/session/session_server.h"
 #include "stream/client/stream_subscriber.h"
@@ -123,6 +124,7 @@ class Gateway final : public Node,
   gateway::AccountTable accounts_;
   gateway::Ownership ownership_;
   gateway::Reconciler reconciler_;
+  gateway::UsageMonitor usage_monitor_{context_, accounts_};
   gateway::AccountQueries queries_;
   gateway::OrderIdLookups order_id_lookups_;
   gateway::Withdrawals withdrawals_;

@@ -22,9 +22,12 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
       return event.get_body<MarketState>().phase == MarketPhase::kOpen ? EventPosition::kLast
                                                                        : EventPosition::kAlone;
     case kWithdrawal:
-      return event.get_body<CreditMove>().has_recipient ? EventPosition::kFirst : EventPosition::kAlone;
+      return event.get_body<CreditMove>().has_recipient ? EventPosition::kFirst
+                                                        : EventPosition::kAlone;
     case kDeposit:
-      return previous_event != nullptr && previous_event->type == kWithdrawal ? EventPosition::kLast : EventPosition::kAlone;
+      return previous_event != nullptr && previous_event->type == kWithdrawal
+                 ? EventPosition::kLast
+                 : EventPosition::kAlone;
     case kEpochGranted:
     case kExposureModeSet:
     case kPositionLimitSet:
@@ -57,7 +60,8 @@ bool is_requested(const StreamEvent& event) {
   if (event.type == kMarketChanged) {
     return event.get_body<MarketState>().phase != MarketPhase::kClosed;
   }
-  return event.type != kTradeReport && event.type != kEpochGranted && event.type != kKillConfirmed && event.type != kCreditRetained;
+  return event.type != kTradeReport && event.type != kEpochGranted &&
+         event.type != kKillConfirmed && event.type != kCreditRetained;
 }
 
 /// Exact for an action whose event has all of its arguments. For another, such as an import, the
@@ -84,7 +88,8 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
 }  // namespace
 
 void JournalTail::add_event(const StreamEvent& event) {
-  const EventPosition position = classify_event(event, held_events_.empty() ? nullptr : &held_events_.back());
+  const EventPosition position =
+      classify_event(event, held_events_.empty() ? nullptr : &held_events_.back());
   if (position == EventPosition::kAlone || position == EventPosition::kFirst) {
     apply_held_events();
   }

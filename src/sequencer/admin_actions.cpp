@@ -57,7 +57,8 @@ void AdminActions::commit_withdrawal(CompletedRequest& request, const StreamEven
 void AdminActions::commit_firm_change(CompletedRequest& request, StreamEvent event) {
   const auto change = event.get_body<FirmChange>();
   const bool is_firm_kill = change.action == FirmAction::kKill;
-  const EngineMask engines = is_firm_kill || change.action == FirmAction::kSuspend ? select_engines(event) : 0;
+  const EngineMask engines =
+      is_firm_kill || change.action == FirmAction::kSuspend ? select_engines(event) : 0;
   if (engines != 0) {
     const LedgerStore& ledgers = state_.get_ledgers();
     FirmControl control{.cancels_orders = is_firm_kill, .sequence = state_.get_last_sequence() + 1};
@@ -92,8 +93,11 @@ bool AdminActions::apply_next_balance() {
     return false;
   }
   const auto [account_id, balance] = *balances.begin();
-  state_.publish_event(make_event(kBalanceSet, account_id, BalanceChange{balance, balance - state_.find_ledger(account_id)->balance}));
-  state_.publish_event(make_event(kNextBalanceSet, kNoAccount, AccountAmount{.account_id = account_id, .has_amount = false}));
+  state_.publish_event(
+      make_event(kBalanceSet, account_id,
+                 BalanceChange{balance, balance - state_.find_ledger(account_id)->balance}));
+  state_.publish_event(make_event(kNextBalanceSet, kNoAccount,
+                                  AccountAmount{.account_id = account_id, .has_amount = false}));
   return true;
 }
 

@@ -30,8 +30,8 @@ class AdminActions {
   /// The amount is reserved, or the account is killed and has it available. Records the outcome in
   /// `request`.
   void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
-  /// Prepares one account, instrument or balance for a market open. Returns false, and does nothing, if
-  /// `index` is past the last.
+  /// Prepares one account, instrument or balance for a market open. Returns false, and does
+  /// nothing, if `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index);
   /// Returns the events that the confirmation has published: a closed market and confirmed kills.
   /// Sends no reply.

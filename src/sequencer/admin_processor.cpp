@@ -166,7 +166,8 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   save_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
   save_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
-  save_optional_section(checkpoint, SectionTag::kUsageMeasurements, actions_.get_retained_credits());
+  save_optional_section(checkpoint, SectionTag::kUsageMeasurements,
+                        actions_.get_retained_credits());
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -179,7 +180,8 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   load_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
   load_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
-  load_optional_section(checkpoint, SectionTag::kUsageMeasurements, actions_.get_retained_credits());
+  load_optional_section(checkpoint, SectionTag::kUsageMeasurements,
+                        actions_.get_retained_credits());
 }
 
 void AdminProcessor::load_v1_state(Bytes& checkpoint) {
@@ -309,7 +311,9 @@ RequestStatus AdminProcessor::check_admission() const {
     return kOk;
   }
   // A kill that reached an engine after the next login would cancel that login's orders.
-  if ((event.type == EventType::kAccountReinstated || is_firm_action(event, FirmAction::kReinstate)) && !actions_.are_kills_confirmed()) {
+  if ((event.type == EventType::kAccountReinstated ||
+       is_firm_action(event, FirmAction::kReinstate)) &&
+      !actions_.are_kills_confirmed()) {
     return kUnavailable;
   }
   return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);

@@ -34,7 +34,9 @@ class AdminProcessor {
 
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
   void on_command_applied(NodeId engine, Sequence sequence);
-  void on_usage_report(NodeId engine, const UsageReport& report) { actions_.on_usage_report(engine, report); }
+  void on_usage_report(NodeId engine, const UsageReport& report) {
+    actions_.on_usage_report(engine, report);
+  }
   void on_channel_closed(NodeId peer);
   void on_view_started(const ViewGap& gap) { action_times_.on_view_started(gap); }
   /// Ends an open day, as if the risk desk had asked for it.

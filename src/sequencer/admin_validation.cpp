@@ -56,7 +56,8 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
                                      const ExchangeState& state) {
   const auto ledger = state.find_ledger(event.account_id);
   if (!ledger) {
-    return event.type == EventType::kAccountCreated ? complete_transfer(event, request, {}, state) : kUnknownAccount;
+    return event.type == EventType::kAccountCreated ? complete_transfer(event, request, {}, state)
+                                                    : kUnknownAccount;
   }
   switch (event.type) {
     case EventType::kAccountCreated:
@@ -82,7 +83,8 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
       return instrument_id == kNoInstrument ? kOk : check_instrument_id(instrument_id, state);
     }
     case EventType::kAccountKilled:
-      event.set_body(EpochChange{Epoch{to_underlying(ledger->epoch) + 1}, ledger->owner, !ledger->is_killed});
+      event.set_body(
+          EpochChange{Epoch{to_underlying(ledger->epoch) + 1}, ledger->owner, !ledger->is_killed});
       return kOk;
     case EventType::kAccountReinstated:
       return kOk;
@@ -179,7 +181,8 @@ RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   if (!ledger) {
     return kUnknownAccount;
   }
-  if (!login->account_ids.empty() && state.find_ledger(login->account_ids.front())->firm_id != ledger->firm_id) {
+  if (!login->account_ids.empty() &&
+      state.find_ledger(login->account_ids.front())->firm_id != ledger->firm_id) {
     return kFirmMismatch;
   }
   if (std::ranges::count(login->account_ids, binding.account_id) != 0) {

@@ -40,13 +40,17 @@ class ExchangeState {
   }
   [[nodiscard]] const LedgerStore& get_ledgers() const { return ledgers_; }
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
-  [[nodiscard]] const RiskSettings& get_risk_settings() const { return reference_data_.get_risk_settings(); }
+  [[nodiscard]] const RiskSettings& get_risk_settings() const {
+    return reference_data_.get_risk_settings();
+  }
   [[nodiscard]] MarketState get_market() const { return reference_data_.get_market_state(); }
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] std::uint8_t get_generation() const { return genesis_.generation; }
   /// Net exposure compares the engines' counters with the ledgers' positions. In a generation that
   /// was converted from checkpoint format 1, each group has counted from a different trade.
-  [[nodiscard]] bool supports_net_mode() const { return genesis_.first_counted_generation.has_value(); }
+  [[nodiscard]] bool supports_net_mode() const {
+    return genesis_.first_counted_generation.has_value();
+  }
   [[nodiscard]] bool are_sequences_exhausted() const {
     return last_sequence_ >= Sequence{get_generation_base(genesis_.generation) +
                                       get_generation_base(1) - kReservedSequenceCount};

@@ -65,7 +65,9 @@ class LedgerStore {
   /// Returns the exposure of an existing account that has no open order.
   [[nodiscard]] Money get_filled_exposure(AccountId account_id) const;
   [[nodiscard]] std::vector<AccountIndex> list_firm_accounts(FirmId firm_id) const;
-  [[nodiscard]] AccountId get_account_id(AccountIndex index) const { return ledgers_[index].account_id; }
+  [[nodiscard]] AccountId get_account_id(AccountIndex index) const {
+    return ledgers_[index].account_id;
+  }
   [[nodiscard]] Money get_balance(AccountIndex index) const { return ledgers_[index].balance; }
   [[nodiscard]] AccountIndex get_count() const { return heads_.size(); }
   /// Returns this generation's counts, ascending by account.
@@ -115,7 +117,7 @@ class LedgerStore {
   AccountIndexMap indexes_;
   SnapshotVector<ChainHead> heads_;
   SnapshotVector<AccountLedger> ledgers_;  // Their `filled` and `last_sequence` are stale.
-  std::vector<FirmId> firm_ids_;  // Those of `ledgers_`, which take longer to search.
+  std::vector<FirmId> firm_ids_;           // Those of `ledgers_`, which take longer to search.
   /// By engine, then by account. A new generation has no engine state to align a cursor with.
   std::vector<SnapshotVector<std::uint64_t>> execution_counts_;
 };

@@ -30,8 +30,8 @@ class RetainedCredits {
   struct Measurement {
     Sequence sequence{};  // Of the account's newest change. Reports for earlier ones are ignored.
     EngineMask awaited_engines = 0;
-    /// A bound from before the change. The reports can exceed it, because a trade after one engine's
-    /// report counts as both open and filled.
+    /// A bound from before the change. The reports can exceed it, because a trade after one
+    /// engine's report counts as both open and filled.
     Money max_use;
     Money open_amount;
     MoneyCounter buy_counter;

@@ -34,12 +34,14 @@ RequestStatus check_firm_limit(FirmId firm_id, CreditSum increase, const Exchang
   const LedgerStore& ledgers = state.get_ledgers();
   CreditSum credit = increase;
   for (const AccountIndex index : ledgers.list_firm_accounts(firm_id)) {
-    credit += settings.compute_credit(ledgers.get_account_id(index), ledgers.get_balance(index)).units;
+    credit +=
+        settings.compute_credit(ledgers.get_account_id(index), ledgers.get_balance(index)).units;
   }
   return credit > limit.units ? kFirmLimitExceeded : kOk;
 }
 
-RequestStatus check_new_balance(const AccountLedger& ledger, Money balance, const ExchangeState& state) {
+RequestStatus check_new_balance(const AccountLedger& ledger, Money balance,
+                                const ExchangeState& state) {
   return check_firm_limit(ledger.firm_id, compute_increase(ledger, balance, state).units, state);
 }
 
@@ -63,7 +65,9 @@ RequestStatus complete_new_firm(Firm& firm, const RiskSettings& settings) {
   if (settings.get_firms().size() >= UINT16_MAX) {  // A genesis has a 16-bit count.
     return kCapacityExceeded;
   }
-  firm = {.name = firm.name, .limit = firm.limit, .id = static_cast<FirmId>(settings.get_firms().size()),
+  firm = {.name = firm.name,
+          .limit = firm.limit,
+          .id = static_cast<FirmId>(settings.get_firms().size()),
           .warning_percent = firm.warning_percent};
   return kOk;
 }
@@ -93,7 +97,8 @@ RequestStatus apply_firm_action(Firm& firm, const FirmChange& request) {
 
 }  // namespace
 
-RequestStatus complete_transfer(StreamEvent& event, const AdminRequest& request, const AccountLedger& ledger, const ExchangeState& state) {
+RequestStatus complete_transfer(StreamEvent& event, const AdminRequest& request,
+                                const AccountLedger& ledger, const ExchangeState& state) {
   const Money amount = event.get_body<Transfer>().amount;
   if (!is_valid_amount(amount) || (amount == Money{} && event.type != EventType::kAccountCreated)) {
     return kInvalidArgument;
@@ -127,14 +132,17 @@ RequestStatus check_credit_move(const StreamEvent& event, const ExchangeState& s
     return kBalanceTooLarge;
   }
   // A withdrawal commits only if the use fits the remaining balance, so it ends a retained credit.
-  const Money kept_credit = std::max(donor.balance - amount,
-      state.get_risk_settings().find_next_balance(donor.account_id).value_or(donor.balance - amount));
+  const Money kept_credit =
+      std::max(donor.balance - amount, state.get_risk_settings()
+                                           .find_next_balance(donor.account_id)
+                                           .value_or(donor.balance - amount));
   const Money increase = compute_increase(*recipient, recipient->balance + amount, state) -
                          (compute_credit(donor, state) - kept_credit);
   return check_firm_limit(donor.firm_id, increase.units, state);
 }
 
-RequestStatus complete_balance_change(StreamEvent& event, const AccountLedger& ledger, const ExchangeState& state) {
+RequestStatus complete_balance_change(StreamEvent& event, const AccountLedger& ledger,
+                                      const ExchangeState& state) {
   const Money balance = event.get_body<BalanceChange>().balance;
   if (!is_valid_amount(balance)) {
     return kInvalidArgument;
@@ -169,7 +177,8 @@ RequestStatus complete_position_limit(StreamEvent& event, const ExchangeState& s
   return kOk;
 }
 
-RequestStatus complete_instrument_limits(StreamEvent& event, KeptFields kept_fields, const ExchangeState& state) {
+RequestStatus complete_instrument_limits(StreamEvent& event, KeptFields kept_fields,
+                                         const ExchangeState& state) {
   auto limits = event.get_body<InstrumentLimits>();
   const Instrument* const instrument = state.get_reference_data().find_instrument(limits.symbol);
   if (instrument == nullptr) {
@@ -197,12 +206,15 @@ RequestStatus complete_firm_change(StreamEvent& event, const ExchangeState& stat
     return kUnknownFirm;
   }
   Firm firm = existing == nullptr ? request.firm : *existing;
-  const RequestStatus status = existing == nullptr ? complete_new_firm(firm, state.get_risk_settings()) : apply_firm_action(firm, request);
+  const RequestStatus status = existing == nullptr
+                                   ? complete_new_firm(firm, state.get_risk_settings())
+                                   : apply_firm_action(firm, request);
   event.set_body(FirmChange{firm, request.action});
   return status;
 }
 
-RequestStatus complete_firm_assignment(StreamEvent& event, const AccountLedger& ledger, const ExchangeState& state) {
+RequestStatus complete_firm_assignment(StreamEvent& event, const AccountLedger& ledger,
+                                       const ExchangeState& state) {
   const RiskSettings& settings = state.get_risk_settings();
   const Firm* const firm = settings.find_firm(event.get_body<FirmAssignment>().firm_name);
   if (firm == nullptr) {
@@ -227,7 +239,8 @@ std::vector<AccountId> list_linked_accounts(AccountId account_id, const Exchange
   for (std::size_t count = 0; count != linked_ids.size();) {
     count = linked_ids.size();
     for (const auto& [username, login] : state.get_reference_data().get_logins()) {
-      if (std::ranges::any_of(login.account_ids, [&](AccountId id) { return linked_ids.contains(id); })) {
+      if (std::ranges::any_of(login.account_ids,
+                              [&](AccountId id) { return linked_ids.contains(id); })) {
         linked_ids.insert(login.account_ids.begin(), login.account_ids.end());
       }
     }

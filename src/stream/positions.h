@@ -45,10 +45,12 @@ class PositionTable {
 };
 
 /// Returns the valid sequences of `range`: one range for each generation that has any, ascending.
-[[nodiscard]] inline std::deque<SequenceRange> split_by_generation(SequenceRange range, const Genesis& genesis) {
+[[nodiscard]] inline std::deque<SequenceRange> split_by_generation(SequenceRange range,
+                                                                   const Genesis& genesis) {
   std::deque<SequenceRange> ranges;
   const auto add_range = [&](std::uint8_t generation, Sequence last) {
-    const SequenceRange part{std::max(range.after, get_generation_range(generation).after), std::min(range.last, last)};
+    const SequenceRange part{std::max(range.after, get_generation_range(generation).after),
+                             std::min(range.last, last)};
     if (!part.is_empty()) {
       ranges.push_back(part);
     }

@@ -18,7 +18,10 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     }
     case EventType::kPositionLimitSet: {
       const auto limit = event.get_body<PositionLimit>();
-      return {event.type, {}, std::uint64_t{to_underlying(limit.account_id)} << 16 | to_underlying(limit.instrument_id)};
+      return {event.type,
+              {},
+              std::uint64_t{to_underlying(limit.account_id)} << 16 |
+                  to_underlying(limit.instrument_id)};
     }
     case EventType::kInstrumentLimitsSet:
       return {event.type, {}, to_underlying(event.get_body<InstrumentLimits>().instrument_id)};

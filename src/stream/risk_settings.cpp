@@ -48,7 +48,8 @@ void RiskSettings::apply_event(const StreamEvent& event) {
 std::vector<GenesisEvent> RiskSettings::list_genesis_events() const {
   std::vector<GenesisEvent> events;
   const auto add_event = [&](EventType type, const auto& body) {
-    events.push_back({.type = to_underlying(type), .body = make_event(type, kNoAccount, body).body});
+    events.push_back(
+        {.type = to_underlying(type), .body = make_event(type, kNoAccount, body).body});
   };
   for (const InstrumentLimits& limits : instrument_limits_) {
     if (has_limits(limits)) {
@@ -59,10 +60,12 @@ std::vector<GenesisEvent> RiskSettings::list_genesis_events() const {
     add_event(EventType::kPositionLimitSet, limit);
   }
   for (const auto& [account_id, amount] : next_balances_) {
-    add_event(EventType::kNextBalanceSet, AccountAmount{.account_id = account_id, .amount = amount});
+    add_event(EventType::kNextBalanceSet,
+              AccountAmount{.account_id = account_id, .amount = amount});
   }
   for (const auto& [account_id, amount] : retained_credits_) {
-    add_event(EventType::kCreditRetained, AccountAmount{.account_id = account_id, .amount = amount});
+    add_event(EventType::kCreditRetained,
+              AccountAmount{.account_id = account_id, .amount = amount});
   }
   return events;
 }

@@ -101,15 +101,20 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
     case EventType::kFirmAssigned:
       return visitor(EventDefinition<FirmAssignment>{{"firm_assigned", kAccount, kNone, kAdmin}});
     case EventType::kPositionLimitSet:
-      return visitor(EventDefinition<PositionLimit>{{"position_limit_set", kReference, kAllEngines, kAdmin}});
+      return visitor(
+          EventDefinition<PositionLimit>{{"position_limit_set", kReference, kAllEngines, kAdmin}});
     case EventType::kInstrumentLimitsSet:
-      return visitor(EventDefinition<InstrumentLimits>{{"instrument_limits_set", kReference, kAllEngines, kAdmin}});
+      return visitor(EventDefinition<InstrumentLimits>{
+          {"instrument_limits_set", kReference, kAllEngines, kAdmin}});
     case EventType::kNextBalanceSet:
-      return visitor(EventDefinition<AccountAmount>{{"next_balance_set", kReference, kNone, kAdmin}});
+      return visitor(
+          EventDefinition<AccountAmount>{{"next_balance_set", kReference, kNone, kAdmin}});
     case EventType::kFirmChanged:
-      return visitor(EventDefinition<FirmChange>{{"firm_changed", kReference, kAllEngines, kAdmin}});
+      return visitor(
+          EventDefinition<FirmChange>{{"firm_changed", kReference, kAllEngines, kAdmin}});
     case EventType::kCreditRetained:
-      return visitor(EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});
+      return visitor(
+          EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});
   }
   return visitor(EventDefinition<NoBody>{});
 }

@@ -56,7 +56,8 @@ const char* describe_status(RequestStatus status) {
     case RequestStatus::kSuperseded:
       return "a later action may have changed the same setting, so this one was not applied";
     case RequestStatus::kGenerationTooOld:
-      return "net mode needs a generation that release 0.3.0 or later has started; run `kestrel cluster new-generation` between two days";
+      return "net mode needs a generation that release 0.2.0 or later has started; run `kestrel "
+             "cluster new-generation` between two days";
     case RequestStatus::kUnknownFirm:
       return "the firm does not exist";
     case RequestStatus::kFirmExists:

@@ -122,7 +122,9 @@ struct PositionLimit {
   std::uint32_t max_long = kUnlimited;
   std::uint32_t max_short = kUnlimited;
 
-  [[nodiscard]] bool is_removal() const { return max_long == kUnlimited && max_short == kUnlimited; }
+  [[nodiscard]] bool is_removal() const {
+    return max_long == kUnlimited && max_short == kUnlimited;
+  }
 };
 
 /// For the orders of every account. A limit of 0 is disabled.

@@ -129,13 +129,17 @@ Json describe_fields(const CommandApplied& message) {
 }
 
 Json describe_fields(const UsageReport& report) {
-  return {{"type", "usage_report"}, {"account_id", report.account_id}, {"sequence", report.sequence},
+  return {{"type", "usage_report"},
+          {"account_id", report.account_id},
+          {"sequence", report.sequence},
           {"reserved", format_money(report.get_open_amount())}};
 }
 
 Json describe_fields(const FirmControl& control) {
   const auto account_ids = control.get_account_ids();
-  return {{"type", "firm_control"}, {"sequence", control.sequence}, {"cancels_orders", bool{control.cancels_orders}},
+  return {{"type", "firm_control"},
+          {"sequence", control.sequence},
+          {"cancels_orders", bool{control.cancels_orders}},
           {"account_ids", std::vector(account_ids.begin(), account_ids.end())}};
 }
 

@@ -10,13 +10,26 @@ ApiResult<Json> submit_event(Call& call, const StreamEvent& event, KeptFields ke
                              fmt::format("account {}", event.account_id));
 }
 
-ApiResult<Json> submit_transfer(Call& call, EventType type) {
+ApiResult<Json> submit_firm_event(Call& call, const StreamEvent& event, const FirmName& firm_name) {
+  return call.submit_request(
+      {.event = event}, fmt::format("account {}, firm {}", event.account_id, trim_text(firm_name)));
+}
+
+ApiResult<Json> submit_transfer(Call& call, EventType type,
+                                std::optional<AccountId> recipient_id = {}) {
   if (!call.find_value<std::string>("request_id")) {
     return make_api_error(kInvalidArgument, "missing parameter \"request_id\"");
   }
   const auto amount = call.get_value<Money>("amount");
   if (amount == Money{}) {
     return make_api_error(kInvalidArgument, "amount: the value must be above 0");
+  }
+  if (recipient_id) {
+    const CreditMove move{
+        .transfer = {.amount = amount}, .recipient_id = *recipient_id, .has_recipient = true};
+    return call.submit_request(
+        {.event = make_event(type, call.get_account_id(), move)},
+        fmt::format("account {} to account {}", call.get_account_id(), *recipient_id));
   }
   return submit_event(call, make_event(type, call.get_account_id(), Transfer{.amount = amount}));
 }
@@ -60,6 +73,12 @@ ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restrict
 
 ApiResult<Json> create_account(Call& call) {
   const Transfer opening{.amount = call.find_value<Money>("balance").value_or(Money{})};
+  if (const auto firm_name = call.find_value<FirmName>("firm")) {
+    return submit_firm_event(call,
+                             make_event(EventType::kAccountCreated, call.get_account_id(),
+                                        AccountOpeningRequest{opening, *firm_name}),
+                             *firm_name);
+  }
   return submit_event(call, make_event(EventType::kAccountCreated, call.get_account_id(), opening));
 }
 
@@ -90,6 +109,56 @@ ApiResult<Json> deposit_amount(Call& call) { return submit_transfer(call, EventT
 
 ApiResult<Json> withdraw_amount(Call& call) {
   return submit_transfer(call, EventType::kWithdrawal);
+}
+
+ApiResult<Json> move_credit(Call& call) {
+  const auto recipient_id = call.get_value<AccountId>("to_account_id");
+  if (recipient_id == call.get_account_id()) {
+    return make_api_error(kInvalidArgument, "to_account_id: {} equals account_id", recipient_id);
+  }
+  return submit_transfer(call, EventType::kWithdrawal, recipient_id);
+}
+
+ApiResult<Json> set_balance(Call& call) {
+  const AccountId account_id = call.get_account_id();
+  const auto amount = call.get_value<Money>("amount");
+  if (call.find_value<bool>("next_day").value_or(false)) {
+    const AccountAmount next{.account_id = account_id, .amount = amount};
+    return call.submit_request({.event = make_event(EventType::kNextBalanceSet, kNoAccount, next)},
+                               fmt::format("account {}", account_id));
+  }
+  return submit_event(
+      call, make_event(EventType::kBalanceSet, account_id, BalanceChange{.balance = amount}));
+}
+
+ApiResult<Json> set_mode(Call& call) {
+  const auto mode = static_cast<ExposureMode>(call.get_value<ChoiceIndex>("mode"));
+  return submit_event(call, make_event(EventType::kExposureModeSet, call.get_account_id(), mode));
+}
+
+ApiResult<Json> set_position_limit(Call& call) {
+  const auto symbol = call.find_value<Symbol>("symbol");
+  const PositionLimit limit{
+      .symbol = symbol.value_or(Symbol{}),
+      .account_id = call.get_account_id(),
+      .max_long = call.find_value<std::uint32_t>("max_long").value_or(PositionLimit::kUnlimited),
+      .max_short = call.find_value<std::uint32_t>("max_short").value_or(PositionLimit::kUnlimited)};
+  if (limit.is_removal() != call.find_value<bool>("remove").value_or(false)) {
+    return make_api_error(kInvalidArgument,
+                          "expected either remove, or a max_long or max_short below {}",
+                          PositionLimit::kUnlimited);
+  }
+  return call.submit_request(
+      {.event = make_event(EventType::kPositionLimitSet, kNoAccount, limit)},
+      fmt::format("account {}{}{}", limit.account_id, symbol ? ", instrument " : "",
+                  symbol ? trim_text(*symbol) : ""));
+}
+
+ApiResult<Json> set_firm(Call& call) {
+  const auto firm_name = call.get_value<FirmName>("firm");
+  return submit_firm_event(
+      call, make_event(EventType::kFirmAssigned, call.get_account_id(), FirmAssignment{firm_name}),
+      firm_name);
 }
 
 ApiResult<Json> set_limits(Call& call) {

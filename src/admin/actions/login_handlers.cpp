@@ -77,6 +77,18 @@ Json describe_login(const Login& login) {
   return result;
 }
 
+/// All of a login's accounts are of one firm.
+ApiResult<Sequence> add_firm(Call& call, Json& login) {
+  const auto sequence = call.begin_read();
+  KESTREL_RETURN_IF_ERROR(sequence);
+  const auto snapshot =
+      call.get_reader().fetch_ledger(login["account_ids"][0].get<AccountId>(), *sequence);
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  return call.visit_reference_data([&](const ReferenceData& data) {
+    login["firm"] = trim_text(data.get_risk_settings().get_firm(snapshot->ledger.firm_id).name);
+  });
+}
+
 }  // namespace
 
 ApiResult<Json> create_login(Call& call) {
@@ -120,6 +132,9 @@ ApiResult<Json> show_login(Call& call) {
       result = describe_login(*login);
     }
   }));
+  if (result && !result->at("account_ids").empty()) {
+    KESTREL_RETURN_IF_ERROR(add_firm(call, *result));
+  }
   return result;
 }
 

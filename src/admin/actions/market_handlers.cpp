@@ -113,11 +113,31 @@ ApiResult<Json> set_bands(Call& call) {
   return submit_change(call, InstrumentChange::kSetBands, {});
 }
 
+ApiResult<Json> set_instrument_limits(Call& call) {
+  InstrumentLimits limits{.symbol = call.get_value<Symbol>("symbol")};
+  KeptFields kept;
+  call.set_or_keep<Money>("max_order_notional", limits.max_order_notional, kept,
+                          KeptFields::kMaxOrderNotional);
+  call.set_or_keep<std::uint32_t>("max_order_quantity", limits.max_order_quantity, kept,
+                                  KeptFields::kMaxOrderQuantity);
+  if (kept.mask == (KeptFields::kMaxOrderNotional | KeptFields::kMaxOrderQuantity)) {
+    return make_api_error(kInvalidArgument, "expected at least one limit to change");
+  }
+  return call.submit_request(
+      {.kept_fields = kept,
+       .event = make_event(EventType::kInstrumentLimitsSet, kNoAccount, limits)},
+      fmt::format("instrument {}", trim_text(limits.symbol)));
+}
+
 ApiResult<Json> list_instruments(Call& call) {
   Json instruments = Json::array();
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    std::ranges::transform(data.get_instruments(), std::back_inserter(instruments),
-                           describe_instrument);
+    for (const Instrument& instrument : data.get_instruments()) {
+      const InstrumentLimits limits = data.get_risk_settings().get_instrument_limits(instrument.id);
+      Json& row = instruments.emplace_back(describe_instrument(instrument));
+      row["max_order_quantity"] = limits.max_order_quantity;
+      row["max_order_notional"] = format_money(limits.max_order_notional);
+    }
   }));
   return Json{{"instruments", std::move(instruments)}};
 }

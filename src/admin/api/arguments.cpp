@@ -78,6 +78,18 @@ struct ValueReader {
                            [](unsigned char byte) { return std::toupper(byte); });
     return {};
   }
+  Result<> operator()(FirmName& result) const {
+    const auto name = pad_text<FirmName>(text);
+    const auto is_valid = [](unsigned char byte) {
+      return std::isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
+    };
+    if (!name || !std::ranges::all_of(text, is_valid)) {
+      return make_error("\"{}\" is not 1 to {} letters, digits, hyphens, underscores or periods",
+                        text, result.size());
+    }
+    result = *name;
+    return {};
+  }
   Result<> operator()(ChoiceIndex& result) const {
     const auto choice = std::ranges::find(choices, text);
     if (choice == choices.end()) {

@@ -14,8 +14,9 @@ namespace kestrel::admin {
 enum class ChoiceIndex : std::uint8_t {};
 using AccountIds = std::vector<AccountId>;
 
-using ArgumentValue = std::variant<std::string, bool, std::uint32_t, Sequence, AccountId,
-                                   AccountIds, Money, Price, Symbol, Username, ChoiceIndex>;
+using ArgumentValue =
+    std::variant<std::string, bool, std::uint32_t, Sequence, AccountId, AccountIds, Money, Price,
+                 Symbol, Username, FirmName, ChoiceIndex>;
 
 struct Parameter {
   std::string name;

@@ -12,6 +12,11 @@ ApiResult<Json> import_accounts(Call& call);
 ApiResult<Json> deposit_amount(Call& call);
 ApiResult<Json> withdraw_amount(Call& call);
 ApiResult<Json> set_limits(Call& call);
+ApiResult<Json> set_balance(Call& call);
+ApiResult<Json> set_mode(Call& call);
+ApiResult<Json> set_position_limit(Call& call);
+ApiResult<Json> set_firm(Call& call);
+ApiResult<Json> move_credit(Call& call);
 ApiResult<Json> restrict_symbol(Call& call);
 ApiResult<Json> unrestrict_symbol(Call& call);
 ApiResult<Json> kill_account(Call& call);
@@ -22,11 +27,24 @@ ApiResult<Json> cancel_orders(Call& call);
 ApiResult<Json> show_account(Call& call);
 ApiResult<Json> show_exposure(Call& call);
 ApiResult<Json> show_balance(Call& call);
+ApiResult<Json> show_positions(Call& call);
 ApiResult<Json> list_account_events(Call& call);
 
 // account_list.cpp
 ApiResult<Json> list_accounts(Call& call);
 ApiResult<Json> list_top_accounts(Call& call);
+
+// firm_actions.cpp
+ApiResult<Json> create_firm(Call& call);
+ApiResult<Json> set_firm_limit(Call& call);
+ApiResult<Json> set_firm_warning(Call& call);
+ApiResult<Json> suspend_firm(Call& call);
+ApiResult<Json> kill_firm(Call& call);
+ApiResult<Json> reinstate_firm(Call& call);
+
+// firm_queries.cpp
+ApiResult<Json> show_firm(Call& call);
+ApiResult<Json> list_firms(Call& call);
 
 // login_handlers.cpp
 ApiResult<Json> create_login(Call& call);
@@ -42,6 +60,7 @@ ApiResult<Json> import_instruments(Call& call);
 ApiResult<Json> halt_instrument(Call& call);
 ApiResult<Json> resume_instrument(Call& call);
 ApiResult<Json> set_bands(Call& call);
+ApiResult<Json> set_instrument_limits(Call& call);
 ApiResult<Json> list_instruments(Call& call);
 ApiResult<Json> end_day(Call& call);
 ApiResult<Json> start_day(Call& call);

@@ -1,5 +1,3 @@
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "admin/api/handlers.h"
 #include "admin/queries/account_usage.h"
 #include "core/decimal.h"
@@ -9,31 +7,24 @@ namespace {
 
 constexpr std::uint32_t kDefaultTopCount = 20;
 
-/// For ordering and display only. Without `reserved` it is a lower bound.
+/// For ordering and display only. Without `reserved` it is a lower bound. Any use exhausts a
+/// balance of 0.
 double compute_utilization(const AccountUsage& row) {
-  const Money exposure = row.filled + row.reserved.value_or(Money{});
-  return row.balance == Money{} ? 0 : static_cast<double>(exposure.units) / row.balance.units;
+  if (row.balance == Money{}) {
+    return row.get_use() > Money{} ? 1 : 0;
+  }
+  return static_cast<double>(row.get_use().units) / row.balance.units;
 }
 
-ApiResult<LedgerCopy> fetch_all_ledgers(Call& call) {
-  return call.begin_read().and_then(
-      [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
-}
-
-/// Asks each account's owner, and the engines for those that are not active there.
-void add_reserved_amounts(Call& call, Sequence min_sequence, std::vector<AccountUsage>& rows) {
-  std::map<GatewayId, AccountIds> account_ids;
-  boost::unordered_flat_map<AccountId, AccountUsage*> rows_by_id;
-  for (AccountUsage& row : rows) {
-    if (row.ledger->owner != kNoGateway) {
-      account_ids[row.ledger->owner].push_back(row.ledger->account_id);
-      rows_by_id.emplace(row.ledger->account_id, &row);
-    }
-  }
-  for (const GatewayView& view : call.get_reader().fetch_views(account_ids, min_sequence).views) {
-    rows_by_id.at(view.exposure.account_id)->copy_view(view);
-  }
-  add_engine_totals(call, rows);
+/// Requires fetch_all_ledgers, whose ledgers name no newer firm.
+ApiResult<std::vector<Firm>> fetch_firms(Call& call, const LedgerCopy& copy) {
+  std::vector<Firm> firms;
+  KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
+      call.get_reader(), copy.last_sequence, [&](const ReferenceData& data) {
+        firms.assign(data.get_risk_settings().get_firms().begin(),
+                     data.get_risk_settings().get_firms().end());
+      }));
+  return firms;
 }
 
 void truncate_rows(std::vector<AccountUsage>& rows, std::size_t limit, auto get_sort_key) {
@@ -42,9 +33,11 @@ void truncate_rows(std::vector<AccountUsage>& rows, std::size_t limit, auto get_
   rows.erase(rows.begin() + row_count, rows.end());
 }
 
-Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy) {
+Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy,
+                   std::span<const Firm> firms) {
   Json accounts = Json::array();
   for (const AccountUsage& row : rows) {
+    const Firm& firm = firms[to_underlying(row.ledger->firm_id)];
     accounts.push_back(
         {{"account_id", row.ledger->account_id},
          {"balance", format_money(row.balance)},
@@ -54,7 +47,10 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
           row.reserved ? Json(fmt::format("{:.2f}", 100 * compute_utilization(row))) : Json()},
          {"killed", row.ledger->is_kill_confirmed()},
          {"kill_pending", bool{row.ledger->is_kill_pending}},
-         {"gateway", describe_gateway(row.ledger->owner)}});
+         {"gateway", describe_gateway(row.ledger->owner)},
+         {"firm", trim_text(firm.name)},
+         {"mode", get_mode_name(row.ledger->limits.exposure_mode)},
+         {"warning", firm.is_near_limit(row.get_use(), row.balance)}});
   }
   return {
       {"account_count", copy.ledgers.size()},
@@ -68,31 +64,41 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
 ApiResult<Json> list_accounts(Call& call) {
   const auto copy = fetch_all_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
+  const auto firms = fetch_firms(call, *copy);
+  KESTREL_RETURN_IF_ERROR(firms);
   std::vector<AccountUsage> rows(copy->ledgers.begin(), copy->ledgers.end());
   const auto after = call.find_value<AccountId>("after");
   const auto is_killed = call.find_value<bool>("killed");
   const auto is_kill_pending = call.find_value<bool>("kill_pending");
+  const auto firm_name = call.find_value<FirmName>("firm");
+  const auto firm = std::ranges::find(*firms, firm_name.value_or(FirmName{}), &Firm::name);
+  if (firm_name && firm == firms->end()) {
+    return make_api_error(kUnknownFirm, "firm {} does not exist", trim_text(*firm_name));
+  }
   std::erase_if(rows, [&](const AccountUsage& row) {
-    return (after && row.ledger->account_id <= *after) ||
+    return (firm_name && row.ledger->firm_id != firm->id) ||
+           (after && row.ledger->account_id <= *after) ||
            (is_killed && row.ledger->is_kill_confirmed() != *is_killed) ||
            (is_kill_pending && row.ledger->is_kill_pending != *is_kill_pending);
   });
   truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX),
                 [](const AccountUsage& row) { return row.ledger->account_id; });
   add_reserved_amounts(call, copy->first_sequence, rows);
-  return describe_rows(rows, *copy);
+  return describe_rows(rows, *copy, *firms);
 }
 
 ApiResult<Json> list_top_accounts(Call& call) {
   const auto copy = fetch_all_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
+  const auto firms = fetch_firms(call, *copy);
+  KESTREL_RETURN_IF_ERROR(firms);
   std::vector<AccountUsage> rows(copy->ledgers.begin(), copy->ledgers.end());
   add_reserved_amounts(call, copy->first_sequence, rows);
   truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(kDefaultTopCount),
                 [](const AccountUsage& row) {
                   return std::pair{-compute_utilization(row), row.ledger->account_id};
                 });
-  return describe_rows(rows, *copy);
+  return describe_rows(rows, *copy, *firms);
 }
 
 }  // namespace kestrel::admin

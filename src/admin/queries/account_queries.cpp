@@ -3,6 +3,7 @@
 #include "admin/queries/account_history.h"
 #include "admin/queries/account_usage.h"
 #include "core/decimal.h"
+#include "stream/positions.h"
 
 namespace kestrel::admin {
 namespace {
@@ -17,7 +18,8 @@ Json describe_view(const GatewayView& view) {
           {"balance", format_money(exposure.balance)},
           {"reserved", format_money(exposure.reserved)},
           {"filled", format_money(exposure.filled)},
-          {"available", format_money(exposure.balance - exposure.reserved - exposure.filled)},
+          {"available", format_money(exposure.balance -
+                                     std::max(exposure.buy_exposure, exposure.sell_exposure))},
           {"open_order_count", exposure.open_order_count},
           {"epoch", exposure.epoch},
           {"sequence", view.header.sequence}};
@@ -36,6 +38,37 @@ Json fetch_owner_view(ClusterReader& reader, AccountUsage& usage) {
   }
   return {{"gateway", describe_gateway(ledger.owner)},
           {"state", result.unresponsive_gateways.empty() ? "inactive" : "unresponsive"}};
+}
+
+Json describe_risk_settings(const AccountLedger& ledger, const RiskSettings& settings) {
+  const Firm& firm = settings.get_firm(ledger.firm_id);
+  const std::optional<Money> next_balance = settings.find_next_balance(ledger.account_id);
+  Json position_limits = Json::array();
+  for (const PositionLimit& limit : settings.list_position_limits(ledger.account_id)) {
+    position_limits.emplace_back(describe_position_limit(limit)).erase("account_id");
+  }
+  return {{"firm", trim_text(firm.name)},
+          {"firm_state", describe_firm(firm)["state"]},
+          {"credit", format_money(settings.compute_credit(ledger.account_id, ledger.balance))},
+          {"next_balance", next_balance ? Json(format_money(*next_balance)) : Json()},
+          {"position_limits", std::move(position_limits)}};
+}
+
+/// Returns the positions that the account's events in `range` add up to.
+ApiResult<PositionTable> fetch_positions(Call& call, SequenceRange range) {
+  PositionTable positions;
+  for (SequenceRange unread : split_by_generation(range, call.get_cluster().get_genesis())) {
+    while (!unread.is_empty()) {
+      const auto page = call.get_reader().fetch_account_page(
+          {unread, call.get_account_id(), AccountQuery::kEvents});
+      KESTREL_RETURN_IF_ERROR(page);
+      for (const StreamEvent& event : page->events) {
+        positions.apply_event(event);
+      }
+      unread = page->unread_range;
+    }
+  }
+  return positions;
 }
 
 /// Gives events of all types the same three fields.
@@ -59,23 +92,29 @@ ApiResult<Json> show_account(Call& call) {
   KESTREL_RETURN_IF_ERROR(snapshot);
   const AccountLedger& ledger = snapshot->ledger;
   Json symbols = Json::array();
-  const auto add_symbols = [&](const ReferenceData& data) {
+  Json settings;
+  const auto add_reference_data = [&](const ReferenceData& data) {
+    settings = describe_risk_settings(ledger, data.get_risk_settings());
     for (const auto id : std::span{ledger.restricted_instruments}.first(ledger.restricted_count)) {
       symbols.push_back(trim_text(data.find_instrument(id)->symbol));
     }
   };
   KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
-      call.get_reader(), ledger.last_sequence, add_symbols));
+      call.get_reader(), snapshot->sequence, add_reference_data));
   AccountUsage usage{ledger};
   Json owner = fetch_owner_view(call.get_reader(), usage);
   add_engine_totals(call, {&usage, 1});
-  const auto& [ledger_pointer, balance, filled, view_sequence, reserved, open_order_count] = usage;
-  return Json{{"account_id", ledger.account_id},
+  const auto& [ledger_pointer, balance, filled, view_sequence, reserved, open_order_count,
+               buy_exposure, sell_exposure] = usage;
+  Json result{{"account_id", ledger.account_id},
               {"sequence", std::max(view_sequence, snapshot->sequence)},
               {"balance", format_money(balance)},
               {"filled", format_money(filled)},
               {"reserved", reserved ? Json(format_money(*reserved)) : Json()},
-              {"available", reserved ? Json(format_money(balance - filled - *reserved)) : Json()},
+              {"available", reserved ? Json(format_money(balance - usage.get_use())) : Json()},
+              {"mode", get_mode_name(ledger.limits.exposure_mode)},
+              {"buy_exposure", reserved ? Json(format_money(buy_exposure)) : Json()},
+              {"sell_exposure", reserved ? Json(format_money(sell_exposure)) : Json()},
               {"open_order_count", open_order_count ? Json(*open_order_count) : Json()},
               {"killed", ledger.is_kill_confirmed()},
               {"kill_pending", bool{ledger.is_kill_pending}},
@@ -83,6 +122,8 @@ ApiResult<Json> show_account(Call& call) {
               {"restricted_symbols", std::move(symbols)},
               {"limits", describe_limits(ledger.limits)},
               {"owner", std::move(owner)}};
+  result.update(settings);
+  return result;
 }
 
 ApiResult<Json> show_exposure(Call& call) {
@@ -126,6 +167,38 @@ ApiResult<Json> show_balance(Call& call) {
               {"sequence", sequence},
               {"balance", format_money(amounts->balance)},
               {"filled", format_money(amounts->filled)}};
+}
+
+ApiResult<Json> show_positions(Call& call) {
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const auto day = call.get_cluster().fetch_trading_day(call.get_reader(), snapshot->sequence);
+  KESTREL_RETURN_IF_ERROR(day);
+  const Sequence day_start = day->start_sequence.value_or(Sequence{});
+  // A day that has started since the snapshot has no position at its start.
+  const Sequence newest = std::max(snapshot->sequence, day_start);
+  const Sequence sequence = call.find_value<Sequence>("sequence").value_or(newest);
+  if (sequence < day_start || sequence > newest) {
+    return make_api_error(kInvalidArgument, "sequence: {} is outside day {}, which spans {} to {}",
+                          sequence, day->day_number, day_start, newest);
+  }
+  const auto table = fetch_positions(call, {day_start, sequence});
+  KESTREL_RETURN_IF_ERROR(table);
+  Json rows = Json::array();
+  const auto add_rows = [&](const ReferenceData& data) {
+    for (const auto& [instrument_id, position] : table->get_positions()) {
+      rows.push_back({{"symbol", trim_text(data.find_instrument(instrument_id)->symbol)},
+                      {"position", position.get_net_quantity()},
+                      {"bought", position.bought_quantity},
+                      {"sold", position.sold_quantity}});
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      call.get_cluster().visit_reference_data(call.get_reader(), sequence, add_rows));
+  return Json{{"account_id", call.get_account_id()},
+              {"sequence", sequence},
+              {"day_number", day->day_number},
+              {"positions", std::move(rows)}};
 }
 
 ApiResult<Json> list_account_events(Call& call) {

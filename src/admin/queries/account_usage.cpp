@@ -1,5 +1,6 @@
 #include "admin/queries/account_usage.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 namespace kestrel::admin {
@@ -14,6 +15,8 @@ void AccountUsage::copy_view(const GatewayView& view) {
   filled = exposure.filled;
   reserved = exposure.reserved;
   open_order_count = exposure.open_order_count;
+  buy_exposure = exposure.buy_exposure;
+  sell_exposure = exposure.sell_exposure;
 }
 
 namespace {
@@ -28,10 +31,15 @@ std::optional<std::map<AccountId, EngineTotals>> fetch_totals(Call& call,
 void add_total(AccountUsage& account, const AccountLedger& ledger, const EngineTotals& total) {
   account.reserved = total.net_reserved - ledger.consumed;
   account.open_order_count = total.open_order_count;
+  account.buy_exposure = account.sell_exposure = ledger.filled + *account.reserved;
+  if (ledger.is_net()) {
+    account.buy_exposure = total.buy_counter - ledger.carried_position;
+    account.sell_exposure = total.sell_counter - MoneyCounter{-ledger.carried_position.units};
+  }
 }
 
 bool is_within_balance(const AccountUsage& account) {
-  return *account.reserved >= Money{} && account.filled + *account.reserved <= account.balance;
+  return *account.reserved >= Money{} && account.get_use() <= account.balance;
 }
 
 /// The engines' totals are newer than the ledger, so they can include orders that only a later
@@ -67,13 +75,32 @@ void confirm_total(Call& call, AccountUsage& account) {
 
 }  // namespace
 
+ApiResult<LedgerCopy> fetch_all_ledgers(Call& call) {
+  return call.begin_read().and_then(
+      [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
+}
+
+void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts) {
+  std::map<GatewayId, AccountIds> account_ids;
+  boost::unordered_flat_map<AccountId, AccountUsage*> rows_by_id;
+  for (AccountUsage& row : accounts) {
+    if (row.ledger->owner != kNoGateway) {
+      account_ids[row.ledger->owner].push_back(row.ledger->account_id);
+      rows_by_id.emplace(row.ledger->account_id, &row);
+    }
+  }
+  for (const GatewayView& view : call.get_reader().fetch_views(account_ids, min_sequence).views) {
+    rows_by_id.at(view.exposure.account_id)->copy_view(view);
+  }
+  add_engine_totals(call, accounts);
+}
+
 void add_engine_totals(Call& call, std::span<AccountUsage> accounts) {
   const Epoch initial_epoch = make_ledger({}, call.get_cluster().get_genesis().generation).epoch;
   std::vector<AccountId> account_ids;
   for (AccountUsage& account : accounts) {
     if (account.ledger->epoch == initial_epoch) {  // No gateway has ever owned it.
-      account.reserved = Money{};
-      account.open_order_count = 0;
+      add_total(account, *account.ledger, {});
     } else if (!account.reserved) {
       account_ids.push_back(account.ledger->account_id);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -18,10 +19,25 @@ struct AccountUsage {
   Sequence view_sequence{};       // 0 if the amounts reflect the ledger's sequence.
   std::optional<Money> reserved;  // Unknown if neither the owner nor every engine answers.
   std::optional<std::uint32_t> open_order_count;
+  // What counts against the balance for each side. Valid with `reserved`.
+  Money buy_exposure;
+  Money sell_exposure;
+
+  /// Returns the higher exposure or, without `reserved`, a lower bound of it.
+  [[nodiscard]] Money get_use() const {
+    if (reserved) {
+      return std::max(buy_exposure, sell_exposure);
+    }
+    return ledger->is_net() ? Money{} : filled;
+  }
 
   /// Ignores a view with a stream gap, which can be older than the ledger.
   void copy_view(const GatewayView& view);
 };
+
+[[nodiscard]] ApiResult<LedgerCopy> fetch_all_ledgers(Call& call);
+/// Asks each account's owner, and the engines for those that are not active there.
+void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts);
 
 /// Asks the engines about each of `accounts` whose `reserved` is still unknown. Requires
 /// Call::begin_read, and ledgers that were fetched before this call.

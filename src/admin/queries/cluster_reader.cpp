@@ -210,6 +210,8 @@ std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_tot
     while (const auto row = consume_value<EngineExposure>(rows)) {
       EngineTotals& total = totals[row->account_id];
       total.net_reserved += row->net_reserved;
+      total.buy_counter += row->buy_counter;
+      total.sell_counter += row->sell_counter;
       total.open_order_count += row->open_order_count;
     }
     return true;

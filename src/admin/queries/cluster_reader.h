@@ -33,6 +33,8 @@ struct GatewayViews {
 /// An account's counters, summed over all engines.
 struct EngineTotals {
   MoneyCounter net_reserved;
+  MoneyCounter buy_counter;
+  MoneyCounter sell_counter;
   std::uint32_t open_order_count = 0;
 };
 

@@ -134,7 +134,8 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
   if (!get_context().day.get_rules().accepts_orders) {
     return RejectReason::kMarketClosed;
   }
-  if (const RiskSettings& settings = get_context().reference_data.get_risk_settings(); settings.has_order_rules()) [[unlikely]] {
+  if (const RiskSettings& settings = get_context().reference_data.get_risk_settings();
+      settings.has_order_rules()) [[unlikely]] {
     if (const auto reason = check_risk_settings(terms, instrument.id, get_ledger(), settings)) {
       return *reason;
     }
@@ -283,8 +284,11 @@ HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required,
   return reason ? reject_request(request, *reason) : HoldReason::kReleases;
 }
 
-std::optional<HoldReason> Account::check_position(const ClientRequest& request, const Instrument& instrument, Side side, std::int64_t added_quantity) {
-  const PositionLimit* const limit = get_context().reference_data.get_risk_settings().find_position_limit(get_id(), instrument.id);
+std::optional<HoldReason> Account::check_position(const ClientRequest& request,
+                                                  const Instrument& instrument, Side side,
+                                                  std::int64_t added_quantity) {
+  const PositionLimit* const limit =
+      get_context().reference_data.get_risk_settings().find_position_limit(get_id(), instrument.id);
   if (limit == nullptr) {
     return std::nullopt;
   }
@@ -292,16 +296,22 @@ std::optional<HoldReason> Account::check_position(const ClientRequest& request, 
   if (max_quantity == PositionLimit::kUnlimited) {
     return std::nullopt;
   }
-  const auto position = positions_->find_fenced_position(instrument, get_context().day.get_number());
+  const auto position =
+      positions_->find_fenced_position(instrument, get_context().day.get_number());
   if (!position) {
-    return positions_->get_state() == DayPositions::State::kUnavailable ? reject_request(request, RejectReason::kUnavailable) : HoldReason::kLogin;
+    return positions_->get_state() == DayPositions::State::kUnavailable
+               ? reject_request(request, RejectReason::kUnavailable)
+               : HoldReason::kLogin;
   }
-  if (position_check_->fits_limit(instrument.id, is_buy(side), *position, added_quantity, max_quantity)) {
+  if (position_check_->fits_limit(instrument.id, is_buy(side), *position, added_quantity,
+                                  max_quantity)) {
     return std::nullopt;
   }
   const std::optional<Usage> releasable = orders_.get_releasable();
-  const bool has_earlier_requests = !releasable || releasable->amount > 0 || releasable->order_count > 0;
-  return has_earlier_requests ? HoldReason::kReleases : reject_request(request, RejectReason::kPositionLimit);
+  const bool has_earlier_requests =
+      !releasable || releasable->amount > 0 || releasable->order_count > 0;
+  return has_earlier_requests ? HoldReason::kReleases
+                              : reject_request(request, RejectReason::kPositionLimit);
 }
 
 HoldReason Account::reject_request(const ClientRequest& request, RejectReason reason) {
@@ -318,7 +328,8 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
     ownership_.mark_epoch_stale();
   }
   // A release that precedes an engine's fence reply is part of that reply.
-  const bool follows_fence = epoch == get_epoch() &&
+  const bool follows_fence =
+      epoch == get_epoch() &&
       (ownership_.is_active() || !ownership_.get_unfenced_engines()[to_underlying(engine_id)]);
   if (follows_fence) [[likely]] {
     risk_.release_amount(message.released);
@@ -326,7 +337,8 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
       risk_.apply_to_sides(response);
     }
   }
-  ids_.mark_used(has_position_check_ ? apply_counted_response(response, follows_fence) : orders_.on_response(response));
+  ids_.mark_used(has_position_check_ ? apply_counted_response(response, follows_fence)
+                                     : orders_.on_response(response));
   if (is_stale) [[unlikely]] {
     // The engine cannot tell a kill from a move. A later grant proves that it was no move.
     if (ownership_.is_moved()) {
@@ -338,9 +350,11 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
 }
 
 // The activation counts the orders that are open then.
-[[gnu::noinline]] OrderId Account::apply_counted_response(const EngineResponse& response, bool follows_fence) {
+[[gnu::noinline]] OrderId Account::apply_counted_response(const EngineResponse& response,
+                                                          bool follows_fence) {
   const OrderResponse& message = response.message;
-  if (follows_fence && message.outcome == Outcome::kExecuted && orders_.find_order(message.order_id) != nullptr) {
+  if (follows_fence && message.outcome == Outcome::kExecuted &&
+      orders_.find_order(message.order_id) != nullptr) {
     position_check_->add_execution(message);
   }
   if (!ownership_.is_active()) {
@@ -445,9 +459,12 @@ void Account::activate_if_complete() {
     return;
   }
   risk_.apply_message_rate(get_context().now.monotonic);
-  has_position_check_ = get_client().sink != nullptr && get_context().reference_data.get_risk_settings().has_position_limits(get_id());
+  has_position_check_ =
+      get_client().sink != nullptr &&
+      get_context().reference_data.get_risk_settings().has_position_limits(get_id());
   if (has_position_check_) {
-    orders_.visit_current_orders([this](const Order& order) { position_check_->add_open_order(&order); });
+    orders_.visit_current_orders(
+        [this](const Order& order) { position_check_->add_open_order(&order); });
     set_positions(std::make_unique<DayPositions>(position_check_->get_fence_replies()));
   } else {
     position_check_.reset();

@@ -25,7 +25,7 @@ struct PendingRequest {
   bool may_cancel_orders = false;  // Other than its own, so `max_release` is no bound.
   bool is_barrier = false;         // See OrderTracker::send_barriers.
   bool is_broadcast = false;       // See OrderTracker::send_unrestated_reduction.
-  bool is_buy = false;  // Set for an Enter or Replace, whose refusal has no side.
+  bool is_buy = false;             // Set for an Enter or Replace, whose refusal has no side.
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine

@@ -53,7 +53,7 @@ inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage 
       .position = get_oldest_position(),
       .taker_order_id = order.may_take_liquidity ? order.id : OrderId{},
       .may_cancel_orders = order.may_take_liquidity && mode == SelfTradePrevention::kCancelOldest,
- .is_buy = is_buy(order.side)};
+      .is_buy = is_buy(order.side)};
 }
 
 inline void OrderTracker::insert_order(const Order& order) {
@@ -474,7 +474,8 @@ inline void OrderTracker::on_request_answered(const EngineResponse& response, Us
   --engine_counts_[to_underlying(response.engine_id)].pending_count;
   client_.sink->pending_counts.remove_request(response.engine_id);
   unbounded_count_ -= request.may_cancel_orders ? 1 : 0;
-  bound_.on_request_answered(request.position, request.max_release, released, response.message.is_buy);
+  bound_.on_request_answered(request.position, request.max_release, released,
+                             response.message.is_buy);
   if (request.taker_order_id != OrderId{}) {
     --engine_counts_[to_underlying(response.engine_id)].taker_count;
     // The last response may be for another order, which self-trade prevention has canceled.

@@ -133,7 +133,9 @@ class OrderTracker {
   /// if there is no bound.
   [[nodiscard]] std::optional<Usage> get_releasable() const;
   [[nodiscard]] Usage get_later_released() const { return bound_.get_later_released(); }
-  [[nodiscard]] Money get_later_released(bool is_buy) const { return bound_.get_later_released(is_buy); }
+  [[nodiscard]] Money get_later_released(bool is_buy) const {
+    return bound_.get_later_released(is_buy);
+  }
   /// Returns whether unanswered requests may close `order` or execute against it.
   [[nodiscard]] bool may_change_order(const Order& order) const;
   /// Returns whether an unanswered order may execute against the account's own orders.

@@ -81,11 +81,13 @@ void add_balance(const Account& account, ouch::AccountQueryResponse& response) {
 /// Returns whether the account has yet to load the positions that `request` needs.
 bool awaits_positions(const Account& account, const ouch::AccountQuery& request) {
   const DayPositions* const positions = account.find_positions();
-  return request.position_symbol && (positions == nullptr || positions->get_state() < DayPositions::State::kLoaded);
+  return request.position_symbol &&
+         (positions == nullptr || positions->get_state() < DayPositions::State::kLoaded);
 }
 
 // P3: the positions have the same events as the ledger.
-void add_position(const Account& account, InstrumentId instrument_id, ouch::AccountQueryResponse& response) {
+void add_position(const Account& account, InstrumentId instrument_id,
+                  ouch::AccountQueryResponse& response) {
   const DayPositions* const positions = account.find_positions();
   if (positions != nullptr && positions->get_state() == DayPositions::State::kLoaded) {
     const Position position = positions->get_position(instrument_id);
@@ -230,7 +232,8 @@ void AccountQueries::discard_queries(const Account& account) {
 
 bool AccountQueries::needs_positions(const Account& account) const {
   const auto entry = queues_.find(&account);
-  return entry != queues_.end() && !entry->second.queries.empty() && entry->second.queries.front().request.position_symbol;
+  return entry != queues_.end() && !entry->second.queries.empty() &&
+         entry->second.queries.front().request.position_symbol;
 }
 
 bool AccountQueries::is_waiting_for_fence(const Account& account) const {
@@ -384,7 +387,8 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
     add_balance(account, response);
   }
   if (request.position_symbol) {
-    const Instrument* const instrument = context_.reference_data.find_instrument(*request.position_symbol);
+    const Instrument* const instrument =
+        context_.reference_data.find_instrument(*request.position_symbol);
     add_position(account, instrument == nullptr ? kNoInstrument : instrument->id, response);
   }
   if (account.get_state() == AccountState::kMoved && queue.is_day_output_due() &&

@@ -25,8 +25,8 @@ void answer_exposure_request(const Datagram& datagram, const AccountTable& accou
                            .balance = account->get_ledger().balance,
                            .reserved = account->get_reserved().value_or(Money{}),
                            .filled = account->get_ledger().filled,
-.buy_exposure = account->get_risk().get_exposure(true),
-.sell_exposure = account->get_risk().get_exposure(false)});
+                           .buy_exposure = account->get_risk().get_exposure(true),
+                           .sell_exposure = account->get_risk().get_exposure(false)});
     }
   }
   const ExposureReply reply{request->tag, stream.get_applied_sequence(),

@@ -11,7 +11,8 @@ DayPositions::~DayPositions() {
   }
 }
 
-void DayPositions::start_load(StreamSubscriber& stream, const Genesis& genesis, const AccountLedger& ledger, std::function<void()> on_completion) {
+void DayPositions::start_load(StreamSubscriber& stream, const Genesis& genesis,
+                              const AccountLedger& ledger, std::function<void()> on_completion) {
   state_ = State::kLoading;
   stream_ = &stream;
   account_id_ = ledger.account_id;
@@ -19,7 +20,9 @@ void DayPositions::start_load(StreamSubscriber& stream, const Genesis& genesis, 
   on_completion_ = std::move(on_completion);
   if (ledger.filled != Money{}) {
     unread_ranges_ = split_by_generation(
-        {stream.get_trading_day().start_sequence.value_or(Sequence{}), std::max(ledger.last_sequence, get_generation_range(generation_).after)}, genesis);
+        {stream.get_trading_day().start_sequence.value_or(Sequence{}),
+         std::max(ledger.last_sequence, get_generation_range(generation_).after)},
+        genesis);
   }
   load_next_page();
 }
@@ -35,10 +38,12 @@ void DayPositions::on_live_event(const StreamEvent& event) {
   }
 }
 
-std::optional<Position> DayPositions::find_fenced_position(const Instrument& instrument, std::uint32_t day_number) const {
+std::optional<Position> DayPositions::find_fenced_position(const Instrument& instrument,
+                                                           std::uint32_t day_number) const {
   const std::size_t index = to_underlying(instrument.engine_id);
   const FenceReply& reply = fence_replies_.at(index);
-  if (state_ != State::kLoaded || (reply.day_number == day_number && fenced_counts_[index] < reply.day_execution_count)) {
+  if (state_ != State::kLoaded ||
+      (reply.day_number == day_number && fenced_counts_[index] < reply.day_execution_count)) {
     return std::nullopt;
   }
   return fenced_positions_.get_position(instrument.id);
@@ -48,8 +53,9 @@ void DayPositions::load_next_page() {
   if (unread_ranges_.empty()) {
     return finish_load(State::kLoaded);
   }
-  query_id_ = stream_->start_account_query({unread_ranges_.front(), account_id_, AccountQuery::kEvents},
-                                           [this](const AccountPage& page) { on_page(page); });
+  query_id_ =
+      stream_->start_account_query({unread_ranges_.front(), account_id_, AccountQuery::kEvents},
+                                   [this](const AccountPage& page) { on_page(page); });
 }
 
 void DayPositions::on_page(const AccountPage& page) {

@@ -32,16 +32,20 @@ class DayPositions {
 
   /// `ledger` is exact at the applied sequence. `on_completion` follows, unless this object is
   /// destroyed first.
-  void start_load(StreamSubscriber& stream, const Genesis& genesis, const AccountLedger& ledger, std::function<void()> on_completion);
+  void start_load(StreamSubscriber& stream, const Genesis& genesis, const AccountLedger& ledger,
+                  std::function<void()> on_completion);
   /// Takes each of the account's events that the gateway applies.
   void on_live_event(const StreamEvent& event);
 
   [[nodiscard]] State get_state() const { return state_; }
   /// Requires State::kLoaded.
-  [[nodiscard]] Position get_position(InstrumentId instrument_id) const { return positions_.get_position(instrument_id); }
+  [[nodiscard]] Position get_position(InstrumentId instrument_id) const {
+    return positions_.get_position(instrument_id);
+  }
   /// Returns what the executions before the engine's fence reply add up to on day `day_number`, or
   /// std::nullopt until the stream has delivered them all.
-  [[nodiscard]] std::optional<Position> find_fenced_position(const Instrument& instrument, std::uint32_t day_number) const;
+  [[nodiscard]] std::optional<Position> find_fenced_position(const Instrument& instrument,
+                                                             std::uint32_t day_number) const;
 
  private:
   void load_next_page();

@@ -30,7 +30,9 @@ struct OrderTerms {
 }
 
 /// A limit of 0 is disabled.
-[[nodiscard]] inline std::optional<RejectReason> check_order_size(const OrderTerms& terms, Quantity max_quantity, Money max_notional) {
+[[nodiscard]] inline std::optional<RejectReason> check_order_size(const OrderTerms& terms,
+                                                                  Quantity max_quantity,
+                                                                  Money max_notional) {
   if (max_quantity != 0 && terms.quantity > max_quantity) {
     return RejectReason::kOrderQuantityLimit;
   }
@@ -52,8 +54,10 @@ struct OrderTerms {
 }
 
 /// Checks the state of the account's firm and the limits of the instrument.
-[[nodiscard]] inline std::optional<RejectReason> check_risk_settings(const OrderTerms& terms, InstrumentId instrument_id,
-    const AccountLedger& ledger, const RiskSettings& settings) {
+[[nodiscard]] inline std::optional<RejectReason> check_risk_settings(const OrderTerms& terms,
+                                                                     InstrumentId instrument_id,
+                                                                     const AccountLedger& ledger,
+                                                                     const RiskSettings& settings) {
   if (const Firm& firm = settings.get_firm(ledger.firm_id); firm.is_blocked()) {
     return firm.is_killed ? RejectReason::kAccountKilled : RejectReason::kFirmSuspended;
   }

@@ -18,7 +18,9 @@ class PositionCheck {
  public:
   explicit PositionCheck(std::size_t engine_count) : fence_replies_(engine_count) {}
 
-  void add_fence_reply(EngineId engine_id, const FenceReply& reply) { fence_replies_[to_underlying(engine_id)] = reply; }
+  void add_fence_reply(EngineId engine_id, const FenceReply& reply) {
+    fence_replies_[to_underlying(engine_id)] = reply;
+  }
   [[nodiscard]] const std::vector<FenceReply>& get_fence_replies() const { return fence_replies_; }
 
   /// `response` is a kExecuted of today that follows its engine's fence reply.
@@ -38,7 +40,8 @@ class PositionCheck {
                                 std::int64_t added_quantity, std::uint32_t max_quantity) const {
     const auto entry = counts_.find(instrument_id);
     const std::int64_t count = entry == counts_.end() ? 0 : entry->second[is_buy];
-    return count + (is_buy ? 1 : -1) * fenced_position.get_net_quantity() + added_quantity <= max_quantity;
+    return count + (is_buy ? 1 : -1) * fenced_position.get_net_quantity() + added_quantity <=
+           max_quantity;
   }
 
  private:

@@ -75,7 +75,8 @@ class ReleaseBound {
     (later == nullptr ? releasable_ : later->releasable) += max_release;
   }
 
-  void on_request_answered(RequestPosition position, Usage max_release, Usage released, bool is_buy) {
+  void on_request_answered(RequestPosition position, Usage max_release, Usage released,
+                           bool is_buy) {
     if (LaterRelease* const later = find_later_release(position)) [[unlikely]] {
       later->releasable -= max_release;
       later->released += released;
@@ -94,7 +95,8 @@ class ReleaseBound {
   [[nodiscard]] Usage get_later_released() const { return later_released_; }
   /// Returns the part of that amount that one side has released.
   [[nodiscard]] Money get_later_released(bool is_buy) const {
-    return is_buy ? later_released_buys_ : Money{static_cast<std::int64_t>(later_released_.amount)} - later_released_buys_;
+    return is_buy ? later_released_buys_
+                  : Money{static_cast<std::int64_t>(later_released_.amount)} - later_released_buys_;
   }
 
  private:

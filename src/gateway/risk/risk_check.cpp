@@ -34,12 +34,14 @@ void RiskCheck::apply_to_sides(const EngineResponse& response) {
 }
 
 Money RiskCheck::get_exposure(bool is_buy) const {
-  return ledger_.is_net() ? net_exposure_.get_exposure(ledger_, is_buy) + exposure_.get_pending_withdrawals()
-                          : ledger_.filled + get_reserved();
+  return ledger_.is_net()
+             ? net_exposure_.get_exposure(ledger_, is_buy) + exposure_.get_pending_withdrawals()
+             : ledger_.filled + get_reserved();
 }
 
 bool RiskCheck::reserve_withdrawal(const Transfer& withdrawal, const OrderTracker& orders) {
-  if (withdrawal.amount > std::min(get_available_in_order(true, orders), get_available_in_order(false, orders))) {
+  if (withdrawal.amount >
+      std::min(get_available_in_order(true, orders), get_available_in_order(false, orders))) {
     return false;
   }
   exposure_.reserve_withdrawal(withdrawal.amount);

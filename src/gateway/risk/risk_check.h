@@ -44,12 +44,12 @@ class RiskCheck {
                                                        const Order& order, Quantity chain_quantity,
                                                        const Instrument& instrument,
                                                        const OrderTracker& orders) const {
-    const Price max_sell_price =
-        order.may_take_liquidity
-            ? get_max_sell_price(instrument, chain_quantity, orders)
-            : order.price;
+    const Price max_sell_price = order.may_take_liquidity
+                                     ? get_max_sell_price(instrument, chain_quantity, orders)
+                                     : order.price;
     return compute_replace_reservation(old_terms, {order.side, order.price, order.open_quantity},
-                                       max_sell_price, get_available_in_order(is_buy(order.side), orders));
+                                       max_sell_price,
+                                       get_available_in_order(is_buy(order.side), orders));
   }
 
   /// `required` does not fit now. Returns a reason only if it cannot fit in request order: once
@@ -59,7 +59,8 @@ class RiskCheck {
 
   /// P1: the exposure includes an order before any engine can see it. Returns false, and reserves
   /// nothing, if the message rate limit is exceeded.
-  [[nodiscard]] bool try_spend(const Reservation& reservation, bool is_buy, MonotonicTime arrival_time) {
+  [[nodiscard]] bool try_spend(const Reservation& reservation, bool is_buy,
+                               MonotonicTime arrival_time) {
     if (!rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, arrival_time)) {
       return false;
     }
@@ -105,19 +106,23 @@ class RiskCheck {
     return ledger_.balance - std::max(get_exposure(true), get_exposure(false));
   }
   /// Returns what would be available if no order were open. In net mode, this is a bound.
-  [[nodiscard]] Money get_max_withdrawal() const { return ledger_.balance - (ledger_.is_net() ? Money{} : ledger_.filled); }
+  [[nodiscard]] Money get_max_withdrawal() const {
+    return ledger_.balance - (ledger_.is_net() ? Money{} : ledger_.filled);
+  }
   [[nodiscard]] Money get_reserved() const { return exposure_.get_reserved(ledger_); }
   [[nodiscard]] bool has_withdrawals() const { return !withdrawals_.empty(); }
   [[nodiscard]] RateLimiter& get_rate_limiter() { return rate_limiter_; }
   [[nodiscard]] const RateLimiter& get_rate_limiter() const { return rate_limiter_; }
 
  private:
-  [[nodiscard]] Price get_max_sell_price(const Instrument& instrument, Quantity quantity, const OrderTracker& orders) const {
+  [[nodiscard]] Price get_max_sell_price(const Instrument& instrument, Quantity quantity,
+                                         const OrderTracker& orders) const {
     const Price price = compute_max_sell_price(instrument, quantity, ledger_.limits);
     const RiskSettings& settings = orders.get_context().reference_data.get_risk_settings();
     if (settings.has_order_rules()) [[unlikely]] {
       const Money limit = settings.get_instrument_limits(instrument.id).max_order_notional;
-      return std::min(price, compute_max_sell_price(instrument, quantity, {.max_order_notional = limit}));
+      return std::min(price,
+                      compute_max_sell_price(instrument, quantity, {.max_order_notional = limit}));
     }
     return price;
   }
@@ -127,7 +132,8 @@ class RiskCheck {
     if (ledger_.is_net()) [[unlikely]] {
       return ledger_.balance - get_exposure(is_buy) - orders.get_later_released(is_buy);
     }
-    return exposure_.get_available(ledger_) - Money{static_cast<std::int64_t>(orders.get_later_released().amount)};
+    return exposure_.get_available(ledger_) -
+           Money{static_cast<std::int64_t>(orders.get_later_released().amount)};
   }
   [[nodiscard]] static std::int64_t get_order_count_in_order(const OrderTracker& orders) {
     return orders.get_order_count() + orders.get_later_released().order_count;
