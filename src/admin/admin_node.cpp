@@ -1,5 +1,7 @@
 #include "admin/admin_node.h"
 
+#include "wire/event_definitions.h"
+
 #include <xxhash.h>
 
 #include <algorithm>

@@ -1,6 +1,10 @@
 #include "sequencer/action_times.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+
+#include "wire/event_definitions.h"
 
 namespace kestrel {
 namespace {
@@ -99,6 +103,24 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
                 to_underlying(request.instrument_change));
   } else if (event.type == kMarketChanged) {
     add_setting(0, 0);
+  } else if (event.type == kBalanceSet || event.type == kExposureModeSet ||
+             event.type == kFirmAssigned) {
+    add_setting(account_id, 0);
+  } else if (event.type == kNextBalanceSet) {
+    add_setting(to_underlying(event.get_body<AccountAmount>().account_id), 0);
+  } else if (event.type == kPositionLimitSet) {
+    const auto limit = event.get_body<PositionLimit>();
+    add_setting(XXH3_64bits_withSeed(limit.symbol.data(), limit.symbol.size(),
+                                     to_underlying(limit.account_id)),
+                0);
+  } else if (event.type == kInstrumentLimitsSet) {
+    add_changed_fields(pack_name(event.get_body<InstrumentLimits>().symbol),
+                       {KeptFields::kMaxOrderNotional, KeptFields::kMaxOrderQuantity});
+  } else if (event.type == kFirmChanged && !is_firm_action(event, FirmAction::kCreate)) {
+    // A suspension, a kill and a reinstatement change one setting.
+    const auto change = event.get_body<FirmChange>();
+    add_setting(XXH3_64bits(change.firm.name.data(), change.firm.name.size()),
+                to_underlying(std::min(change.action, FirmAction::kSuspend)));
   }
   return settings;
 }

@@ -84,7 +84,9 @@ bool lists_account(const Json& record, const Json& account_id) {
   if (is_in_account_ranges(record, account_id.get<std::uint64_t>())) {
     return true;
   }
-  const Json listed_ids = record.value(Json::json_pointer{"/arguments/account_ids"}, Json());
+  const Json listed_ids =
+      record.value(Json::json_pointer{"/arguments/account_ids"},
+                   record.value(Json::json_pointer{"/arguments/to_account_id"}, Json()));
   return std::ranges::any_of(listed_ids, [&](const Json& listed_id) {
     return listed_id.is_string()
                ? parse_unsigned(listed_id.get<std::string>()) == account_id.get<std::uint64_t>()
