@@ -32,7 +32,7 @@ void ActionTimes::on_view_started(const ViewGap& gap) {
 }
 
 bool ActionTimes::is_superseded(const AdminRequest& request, LogTime issue_time) const {
-  return request.event.type != kAccountKilled &&
+  return !is_kill(request.event) &&
          std::ranges::any_of(list_settings(request), [&](const Setting& setting) {
            const auto entry = times_.find(setting);
            return issue_time <= (entry == times_.end() ? dropped_time_ : entry->second);
@@ -43,7 +43,7 @@ void ActionTimes::record_action(const AdminRequest& request, LogTime issue_time,
                                 Duration uncertainty) {
   const LogTime now = read_clock(entry_time);
   const LogTime time =
-      request.event.type == kAccountKilled
+      is_kill(request.event)
           ? now
           : clock_.find_latest_time(std::min(issue_time, now - uncertainty) + uncertainty);
   for (const Setting& setting : list_settings(request)) {

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/event_definitions.h"
+
 namespace kestrel::simulation {
 namespace {
 
@@ -21,7 +23,15 @@ bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) 
       expected.type == kAccountCreated) {
     return event->get_body<Transfer>().amount == expected.get_body<Transfer>().amount;
   }
-  return (expected.type != kLimitsChanged && expected.type != kSymbolRestricted) ||
+  if (expected.type == kLimitsChanged) {
+    auto limits = expected.get_body<AccountLimits>();
+    limits.exposure_mode = event->get_body<AccountLimits>().exposure_mode;
+    return event->get_body<AccountLimits>() == limits;
+  }
+  if (expected.type == kBalanceSet) {
+    return event->get_body<BalanceChange>().balance == expected.get_body<BalanceChange>().balance;
+  }
+  return (expected.type != kExposureModeSet && expected.type != kSymbolRestricted) ||
          event->body == expected.body;
 }
 
@@ -258,7 +268,8 @@ void AdminClient::check_import_reply(const Request& request, const AdminReply& r
 void AdminClient::check_issue_order(const Request& request) const {
   const AdminRequest& action = request.batch.front();
   if (!request.first_later_id || (action.event.type != EventType::kAccountReinstated &&
-                                  action.event.type != EventType::kLimitsChanged)) {
+                                  action.event.type != EventType::kLimitsChanged &&
+                                  action.event.type != EventType::kBalanceSet)) {
     return;
   }
   for (const auto& [later_id, later] : requests_) {
@@ -333,18 +344,29 @@ void AdminClient::check_success(const Request& request, Sequence reply_sequence)
   while (has_type(part_sequence, kLoginDisabled)) {
     part_sequence = part_sequence - 1;
   }
-  part_sequence = part_sequence - request.batch.size();
+  const StreamEvent& expected = request.batch.front().event;
+  const bool is_move =
+      expected.type == kWithdrawal && expected.get_body<CreditMove>().has_recipient;
+  part_sequence = part_sequence - request.batch.size() - (is_move ? 1 : 0);
   for (const AdminRequest& part : request.batch) {
     part_sequence = part_sequence + 1;
     checks.require(is_event_of_request(truth_.find_event(part_sequence), part.event),
                    Check::kDurableAck, "admin request {} is not committed at sequence {}",
                    request_id, part_sequence);
   }
-  const StreamEvent& expected = request.batch.front().event;
   truth_.controls.on_confirmation(expected, sequence);
-  if (expected.type == kAccountKilled || expected.type == kMassCancelOrdered ||
-      expected.type == kLimitsChanged || expected.type == kSymbolRestricted ||
-      expected.type == kMarketChanged || has_type(sequence, kLoginDisabled)) {
+  const bool sets_limit = expected.type == kBalanceSet || expected.type == kExposureModeSet;
+  if (sets_limit && truth_.committed_sequence <= truth_.get_last_sequence()) {
+    TrueAccount& account = truth_.accounts.at(expected.account_id);
+    account.is_use_unmeasured &= account.limit_sequence != sequence;
+    truth_.check_exposure(expected.account_id);
+  }
+  if (sets_limit || expected.type == kPositionLimitSet || expected.type == kInstrumentLimitsSet ||
+      is_firm_action(expected, FirmAction::kKill) ||
+      is_firm_action(expected, FirmAction::kSuspend) || expected.type == kAccountKilled ||
+      expected.type == kMassCancelOrdered || expected.type == kLimitsChanged ||
+      expected.type == kSymbolRestricted || expected.type == kMarketChanged ||
+      has_type(sequence, kLoginDisabled)) {
     checks.require(std::ranges::min(truth_.command_sequences) >= sequence, Check::kProtocol,
                    "admin request {} was confirmed before every engine committed it", request_id);
   }

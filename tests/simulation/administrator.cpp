@@ -17,13 +17,25 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
       on_new_login_{std::move(on_new_login)},
       actions_(30, &Administrator::deposit_money) {
   constexpr std::pair<Action, std::size_t> kWeights[] = {
-      {&Administrator::withdraw_money, 15}, {&Administrator::resend_request, 6},
-      {&Administrator::change_limits, 2},   {&Administrator::restrict_symbol, 1},
-      {&Administrator::kill_account, 2},    {&Administrator::cancel_orders, 2},
-      {&Administrator::halt_instrument, 1}, {&Administrator::change_bands, 2},
-      {&Administrator::add_instrument, 1},  {&Administrator::add_account, 1},
-      {&Administrator::disable_login, 1},   {&Administrator::close_market, 1},
+      {&Administrator::withdraw_money, 15},
+      {&Administrator::resend_request, 6},
+      {&Administrator::change_limits, 2},
+      {&Administrator::restrict_symbol, 1},
+      {&Administrator::kill_account, 2},
+      {&Administrator::cancel_orders, 2},
+      {&Administrator::halt_instrument, 1},
+      {&Administrator::change_bands, 2},
+      {&Administrator::add_instrument, 1},
+      {&Administrator::add_account, 1},
+      {&Administrator::disable_login, 1},
+      {&Administrator::close_market, 1},
       {&Administrator::import_account, 2},
+      {&Administrator::set_balance, 4},
+      {&Administrator::set_mode, 2},
+      {&Administrator::set_position_limit, 4},
+      {&Administrator::set_instrument_limits, 1},
+      {&Administrator::move_credit, 4},
+      {&Administrator::change_firm, 3},
   };
   for (const auto& [action, weight] : kWeights) {
     actions_.insert(actions_.end(), random_.draw_chance(0.5) ? weight : 0, action);
@@ -56,8 +68,9 @@ bool Administrator::remove_restrictions() {
 void Administrator::deposit_money() {
   const AccountId account_id = draw_account_id();
   const TrueAccount& account = truth_.accounts[account_id];
+  const TrueLedger& ledger = account.get_ledger();
   const std::int64_t shortfall =
-      scenario_.typical_balance - (account.get_ledger().balance - account.executed_value);
+      scenario_.typical_balance - ledger.balance + (ledger.is_net() ? 0 : account.executed_value);
   if (shortfall > scenario_.typical_balance / 2 && pending_deposits_.insert(account_id).second) {
     client_.submit_transfer(kDeposit, account_id, random_.draw_between(1, shortfall),
                             [this, account_id] { pending_deposits_.erase(account_id); });
@@ -205,6 +218,98 @@ void Administrator::close_market() {
   client_.submit_event(kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kClosing});
 }
 
+void Administrator::set_balance() {
+  const AccountId account_id = draw_account_id();
+  const std::int64_t use = truth_.accounts[account_id].get_use();
+  const auto draw_balance = [&] {
+    return Money{
+        random_.draw_value({std::int64_t{0}, use / 2, use, use + scenario_.typical_balance / 2})};
+  };
+  const auto draw_request = [&] {
+    return AdminRequest{.event =
+                            make_event(kBalanceSet, account_id, BalanceChange{draw_balance()})};
+  };
+  if (random_.draw_chance(0.2)) {
+    client_.submit_event(kNextBalanceSet, kNoAccount,
+                         AccountAmount{.account_id = account_id, .amount = draw_balance()});
+  } else if (const AdminRequest request = draw_request(); random_.draw_chance(0.2)) {
+    submit_overtaken_request(request, draw_request());
+  } else {
+    client_.submit_request(request);
+  }
+}
+
+void Administrator::set_mode() {
+  const AccountId account_id = draw_account_id();
+  const bool is_net = truth_.accounts[account_id].get_ledger().is_net();
+  client_.submit_event(kExposureModeSet, account_id,
+                       is_net ? ExposureMode::kGross : ExposureMode::kNet);
+}
+
+void Administrator::set_position_limit() {
+  const PositionLimit limit{.symbol = random_.draw_chance(0.5)
+                                          ? Symbol{}
+                                          : random_.draw_element(truth_.instruments).symbol,
+                            .account_id = draw_account_id(),
+                            .max_long = random_.draw_value({3U, 12U, PositionLimit::kUnlimited}),
+                            .max_short = random_.draw_value({0U, 8U})};
+  client_.submit_event(kPositionLimitSet, kNoAccount, limit);
+}
+
+void Administrator::set_instrument_limits() {
+  const InstrumentLimits limits{
+      .symbol = random_.draw_element(truth_.instruments).symbol,
+      .max_order_quantity = random_.draw_value({0U, 5U}),
+      .max_order_notional = Money{random_.draw_value({0U, 3 * kMidPrice})}};
+  client_.submit_event(kInstrumentLimitsSet, kNoAccount, limits);
+}
+
+void Administrator::move_credit() {
+  const AccountId account_id = draw_account_id();
+  const std::int64_t available = truth_.accounts[account_id].get_available();
+  const Transfer transfer{.amount =
+                              Money{random_.draw_value({available / 4, available, available + 1})}};
+  client_.submit_event(kWithdrawal, account_id, CreditMove{transfer, draw_account_id(), true});
+}
+
+/// A limit is drawn around the firm's credit, so that it refuses some deposits.
+void Administrator::change_firm() {
+  using enum FirmAction;
+  Firm firm = truth_.firms.back();
+  firm.limit = Money{random_.draw_between(0, 2) * scenario_.typical_balance / 2};
+  for (const auto& [account_id, account] : truth_.accounts) {
+    firm.limit.units += account.get_ledger().firm_id == firm.id ? account.get_credit() : 0;
+  }
+  if (firm.id != kDefaultFirm) {
+    client_.submit_event(
+        kFirmChanged, kNoAccount,
+        FirmChange{firm, random_.draw_value({kSetLimit, kSetLimit, kSuspend, kKill})});
+  }
+}
+
+void Administrator::add_risk_lifting_requests(std::vector<AdminRequest>& requests) const {
+  const auto add_request = [&](EventType type, const auto& body) {
+    requests.push_back({.event = make_event(type, kNoAccount, body)});
+  };
+  for (const auto& [account_id, account] : truth_.accounts) {
+    for (const auto& [instrument_id, limit] : account.get_ledger().position_limits) {
+      add_request(kPositionLimitSet, PositionLimit{limit.symbol, account_id});
+    }
+  }
+  for (const auto& [instrument_id, limits] : truth_.instrument_limits) {
+    if (limits.max_order_quantity != 0 || limits.max_order_notional != Money{}) {
+      add_request(kInstrumentLimitsSet, InstrumentLimits{limits.symbol});
+    }
+  }
+  const Firm& firm = truth_.firms.back();
+  if (firm.is_blocked()) {
+    add_request(kFirmChanged, FirmChange{firm, FirmAction::kReinstate});
+  }
+  if (firm.limit != Money{}) {
+    add_request(kFirmChanged, FirmChange{{firm.name}, FirmAction::kSetLimit});
+  }
+}
+
 std::vector<AdminRequest> Administrator::list_lifting_requests() const {
   std::vector<AdminRequest> requests;
   const auto add_request = [&](EventType type, AccountId account_id, const auto& body) {
@@ -215,8 +320,9 @@ std::vector<AdminRequest> Administrator::list_lifting_requests() const {
     if (account.get_ledger().is_killed) {
       requests.push_back({.event = {.account_id = account_id, .type = kAccountReinstated}});
     }
-    const AccountLimits no_limits{.self_trade_prevention =
-                                      account.get_ledger().limits.self_trade_prevention};
+    const AccountLimits no_limits{
+        .self_trade_prevention = account.get_ledger().limits.self_trade_prevention,
+        .exposure_mode = account.get_ledger().limits.exposure_mode};
     if (account.get_ledger().limits != no_limits) {
       add_request(kLimitsChanged, account_id, no_limits);
     }
@@ -234,6 +340,7 @@ std::vector<AdminRequest> Administrator::list_lifting_requests() const {
       add_request(kCredentialChanged, kNoAccount, enabled);
     }
   }
+  add_risk_lifting_requests(requests);
   if (truth_.market_phase != MarketPhase::kOpen) {
     add_request(kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kOpen});
   }

@@ -39,8 +39,15 @@ class Administrator {
   void import_account();
   void disable_login();
   void close_market();
+  void set_balance();
+  void set_mode();
+  void set_position_limit();
+  void set_instrument_limits();
+  void move_credit();
+  void change_firm();
 
   [[nodiscard]] std::vector<AdminRequest> list_lifting_requests() const;
+  void add_risk_lifting_requests(std::vector<AdminRequest>& requests) const;
   /// Returns a login with one new account, or nothing once there are enough.
   std::optional<Login> make_new_login();
   [[nodiscard]] std::vector<StreamEvent> make_login_events(const Login& login) const;

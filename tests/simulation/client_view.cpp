@@ -146,9 +146,9 @@ void ClientView::on_balance(const ouch::AccountQueryResponse& report) {
   checks_.require(report.epoch || std::ranges::any_of(account_.ledgers, &TrueLedger::is_killed),
                   Check::kProtocol, "a balance answer of account {}, never killed, has no epoch",
                   account_id_);
-  const Balance& answer = last_balance_.emplace(
-      Balance{query_time, report.epoch.value_or(Epoch{}), report.balance->units,
-              report.reserved->units, report.filled->units});
+  const Balance& answer = last_balance_.emplace(Balance{
+      query_time, report.epoch.value_or(Epoch{}), report.balance->units, report.reserved->units,
+      report.filled->units, report.buy_exposure, report.sell_exposure});
   truth_.check_amounts("a balance answer", account_id_, *report.stream_sequence, *report.balance,
                        *report.filled);
 
@@ -200,6 +200,15 @@ Result<> ClientView::check_balance_exact(Duration min_query_time) const {
   }
   const Balance& answer = *last_balance_;
   const std::int64_t balance = account_.get_ledger().balance;
+  const auto get_net_exposure = [&](bool is_buy) {
+    return account_.get_ledger().is_net() ? std::optional{Money{account_.get_net_exposure(is_buy)}}
+                                          : std::nullopt;
+  };
+  if (answer.buy_exposure != get_net_exposure(true) ||
+      answer.sell_exposure != get_net_exposure(false)) {
+    return make_error("account {} reports other net exposures than {} and {}", account_id_,
+                      account_.get_net_exposure(true), account_.get_net_exposure(false));
+  }
   if (answer.balance != balance || answer.reserved != account_.open_value ||
       answer.filled != account_.executed_value) {
     return make_error(

@@ -64,6 +64,8 @@ class ClientView {
     std::int64_t balance = 0;
     std::int64_t reserved = 0;
     std::int64_t filled = 0;
+    std::optional<Money> buy_exposure;
+    std::optional<Money> sell_exposure;
   };
 
   void on_acknowledged(const auto& report);

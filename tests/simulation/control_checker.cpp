@@ -4,6 +4,7 @@
 #include <span>
 
 #include "simulation/ground_truth.h"
+#include "wire/event_definitions.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -12,7 +13,8 @@ bool permits_order(const TrueLedger& ledger, const TrueOrder& order) {
   const auto is_within = [](std::int64_t value, std::int64_t limit) {
     return limit == 0 || value <= limit;
   };
-  return !ledger.is_killed && !ledger.restricted_instruments.contains(order.instrument_id) &&
+  return !ledger.is_killed && !ledger.is_firm_blocked &&
+         !ledger.restricted_instruments.contains(order.instrument_id) &&
          is_within(order.accepted_quantity, ledger.limits.max_order_quantity) &&
          is_within(order.accepted_quantity * order.price, ledger.limits.max_order_notional.units);
 }
@@ -28,6 +30,14 @@ void ControlChecker::on_confirmation(const StreamEvent& event, Sequence sequence
   if (event.type == kLimitsChanged || event.type == kSymbolRestricted ||
       event.type == kAccountKilled) {
     raise_sequence(confirmed_account_sequences_[event.account_id], sequence);
+  } else if (is_firm_action(event, FirmAction::kKill) ||
+             is_firm_action(event, FirmAction::kSuspend)) {
+    for (const auto& [account_id, account] : truth_.accounts) {
+      if (truth_.firms.at(to_underlying(account.get_ledger().firm_id)).name ==
+          event.get_body<FirmChange>().firm.name) {
+        raise_sequence(confirmed_account_sequences_[account_id], sequence);
+      }
+    }
   } else if (event.type == kCredentialChanged) {
     raise_sequence(confirmed_login_sequences_[event.get_body<Credential>().username], sequence);
   }

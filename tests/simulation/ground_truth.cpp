@@ -5,6 +5,51 @@
 
 namespace kestrel::simulation {
 
+namespace {
+
+std::int64_t select_lower_limit(std::int64_t first, std::int64_t second) {
+  return first == 0 || second == 0 ? first + second : std::min(first, second);
+}
+
+InstrumentLimits find_limits(const TrueLedger& ledger, InstrumentId instrument_id) {
+  const auto entry = ledger.instrument_limits.find(instrument_id);
+  return entry == ledger.instrument_limits.end() ? InstrumentLimits{} : entry->second;
+}
+
+}  // namespace
+
+std::int64_t TrueLedger::get_max_quantity(InstrumentId instrument_id) const {
+  return select_lower_limit(limits.max_order_quantity,
+                            find_limits(*this, instrument_id).max_order_quantity);
+}
+
+std::int64_t TrueLedger::get_max_notional(InstrumentId instrument_id) const {
+  return select_lower_limit(limits.max_order_notional.units,
+                            find_limits(*this, instrument_id).max_order_notional.units);
+}
+
+std::int64_t TrueLedger::get_max_position(InstrumentId instrument_id, bool is_buy) const {
+  for (const InstrumentId key : {instrument_id, kNoInstrument}) {
+    if (const auto entry = position_limits.find(key); entry != position_limits.end()) {
+      return is_buy ? entry->second.max_long : entry->second.max_short;
+    }
+  }
+  return PositionLimit::kUnlimited;
+}
+
+std::int64_t TrueAccount::count_position(InstrumentId instrument_id, bool is_buy,
+                                         std::uint32_t day_number) const {
+  std::int64_t quantity = 0;
+  for (const TrueOrder& order : orders | std::views::values) {
+    if (order.instrument_id == instrument_id && order.day_number == day_number) {
+      quantity += (order.side == Side::kBuy) == is_buy
+                      ? order.open_quantity + order.executed_quantity
+                      : -std::int64_t{order.executed_quantity};
+    }
+  }
+  return quantity;
+}
+
 std::int64_t TrueAccount::find_lowest_exposure_since(Duration time) const {
   std::int64_t lowest = get_exposure();
   for (auto sample = exposure_samples.rbegin(); sample != exposure_samples.rend(); ++sample) {
@@ -42,12 +87,14 @@ GroundTruth::GroundTruth(Environment& run_environment)
     : environment{run_environment},
       base_sequence{get_generation_base(environment.scenario.genesis.generation)},
       instruments{environment.scenario.genesis.instruments},
+      firms{environment.scenario.genesis.firms},
       unreported_executions(environment.scenario.config.engine_count),
       command_sequences(environment.scenario.genesis.engine_count) {
   command_sequences.resize(environment.scenario.config.engine_count, kNoCommandDue);
   for (const GenesisAccount& account : environment.scenario.genesis.accounts) {
     accounts[account.id].ledgers.back().balance = account.balance.units;
     accounts[account.id].ledgers.back().limits = account.limits;
+    accounts[account.id].ledgers.back().firm_id = account.firm_id;
   }
   for (const Login& login : environment.scenario.genesis.logins) {
     credentials[login.credential.username] = login.credential;
@@ -55,13 +102,41 @@ GroundTruth::GroundTruth(Environment& run_environment)
   }
 }
 
-void GroundTruth::check_exposure(AccountId account_id, std::int64_t surplus) {
+void GroundTruth::check_exposure(AccountId account_id) {
   TrueAccount& account = accounts[account_id];
   account.exposure_samples.push_back({environment.scheduler.get_time(), account.get_exposure()});
-  environment.checks.require(surplus <= account.get_available(), Check::kExposure,
-                             "account {} has reserved {} + filled {} > balance {}", account_id,
-                             account.open_value + surplus, account.executed_value,
-                             account.get_ledger().balance);
+  const TrueLedger& ledger = account.get_ledger();
+  environment.checks.require(
+      account.is_use_unmeasured ||
+          account.get_use() <= std::max(ledger.balance, account.retained_credit),
+      Check::kExposure, "account {} uses {} in {} mode, with balance {} and retained credit {}",
+      account_id, account.get_use(), ledger.is_net() ? "net" : "gross", ledger.balance,
+      account.retained_credit);
+}
+
+// A balance or mode that a later event has replaced is valid until the engine applies that event.
+void GroundTruth::check_increase(const TrueOrder& order, std::int64_t surplus,
+                                 Sequence control_sequence) {
+  const TrueAccount& account = accounts[order.account_id];
+  std::int64_t balance = account.get_ledger().balance;
+  bool is_net = account.get_ledger().is_net();
+  for (const TrueLedger* ledger = &account.get_ledger(); ledger->sequence > control_sequence;
+       --ledger) {
+    const EventType type = find_event(ledger->sequence)->type;
+    if (type == EventType::kBalanceSet || type == EventType::kExposureModeSet) {
+      balance = std::max(balance, ledger[-1].balance);
+      is_net |= ledger[-1].is_net();
+    }
+  }
+  const std::int64_t exposure =
+      surplus +
+      (is_net ? account.get_net_exposure(order.side == Side::kBuy) : account.get_exposure());
+  environment.coverage["sim_net_orders_above_gross_limit"] +=
+      is_net && account.get_exposure() > balance ? 1 : 0;
+  environment.checks.require(exposure <= balance, Check::kExposure,
+                             "order {} raises the {} exposure of account {} to {} > balance {}",
+                             order.order_id, is_net ? "net" : "gross", order.account_id, exposure,
+                             balance);
 }
 
 void GroundTruth::check_single_owner(AccountId account_id, Epoch epoch, GatewayId gateway_id) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -31,6 +33,7 @@ struct TrueOrder {
   Quantity canceled_quantity = 0;
   Quantity chain_executed_quantity = 0;  // Includes the orders that it replaced.
   WallTime entry_time;
+  Quantity executed_quantity = 0;
 };
 
 /// One side of a match.
@@ -53,6 +56,18 @@ struct TrueLedger {
   bool is_killed = false;
   AccountLimits limits;
   std::set<InstrumentId> restricted_instruments;
+  std::int64_t net_filled = 0;  // The buys less the sells in `filled`.
+  FirmId firm_id = kDefaultFirm;
+  // An event of the reference data that changes one of these counts as the account's.
+  bool is_firm_blocked = false;
+  std::map<InstrumentId, PositionLimit> position_limits;
+  std::map<InstrumentId, InstrumentLimits> instrument_limits;
+
+  [[nodiscard]] bool is_net() const { return limits.exposure_mode == ExposureMode::kNet; }
+  /// Returns the lower of the account's and the instrument's limits; 0 for none.
+  [[nodiscard]] std::int64_t get_max_quantity(InstrumentId instrument_id) const;
+  [[nodiscard]] std::int64_t get_max_notional(InstrumentId instrument_id) const;
+  [[nodiscard]] std::int64_t get_max_position(InstrumentId instrument_id, bool is_buy) const;
 };
 
 struct TrueAccount {
@@ -63,7 +78,23 @@ struct TrueAccount {
 
   /// Returns the open orders plus the day's executions, whether or not the stream has them yet.
   [[nodiscard]] std::int64_t get_exposure() const { return open_value + executed_value; }
-  [[nodiscard]] std::int64_t get_available() const { return get_ledger().balance - get_exposure(); }
+  [[nodiscard]] std::int64_t get_net_exposure(bool is_buy) const {
+    return is_buy ? open_buy_value + net_executed_value
+                  : open_value - open_buy_value - net_executed_value;
+  }
+  /// Returns what counts against the balance in the current mode.
+  [[nodiscard]] std::int64_t get_use() const {
+    return get_ledger().is_net() ? std::max(get_net_exposure(true), get_net_exposure(false))
+                                 : get_exposure();
+  }
+  [[nodiscard]] std::int64_t get_available() const { return get_ledger().balance - get_use(); }
+  /// Returns what the account counts against its firm's limit.
+  [[nodiscard]] std::int64_t get_credit() const {
+    return std::max({get_ledger().balance, retained_credit, next_balance.value_or(0)});
+  }
+  /// Returns one side's open and executed shares of a day, less the other side's executed shares.
+  [[nodiscard]] std::int64_t count_position(InstrumentId instrument_id, bool is_buy,
+                                            std::uint32_t day_number) const;
   [[nodiscard]] std::int64_t find_lowest_exposure_since(Duration time) const;
   [[nodiscard]] const TrueLedger& get_ledger() const { return ledgers.back(); }
   [[nodiscard]] const TrueLedger& find_ledger_at(Sequence sequence) const;
@@ -78,6 +109,8 @@ struct TrueAccount {
   std::set<TrueExecution> executions;
   std::int64_t open_value = 0;
   std::int64_t executed_value = 0;
+  std::int64_t open_buy_value = 0;      // A part of `open_value`.
+  std::int64_t net_executed_value = 0;  // The buys less the sells in `executed_value`.
   std::vector<ExposureSample> exposure_samples{ExposureSample{}};
   std::map<EngineId, Epoch> fence_epochs;
 
@@ -85,6 +118,11 @@ struct TrueAccount {
   std::vector<TrueLedger> ledgers{TrueLedger{}};
   std::map<Epoch, GatewayId> owners;
   Sequence kill_sequence{};  // Of the event that last set `is_killed`.
+  std::int64_t retained_credit = 0;
+  std::optional<std::int64_t> next_balance;
+  Sequence limit_sequence{};  // Of the newest kBalanceSet or kExposureModeSet.
+  /// The mode has changed, and the change at `limit_sequence` is not confirmed yet.
+  bool is_use_unmeasured = false;
 };
 
 /// The state of the exchange according to its committed logs. ModelEngine and StreamModel write
@@ -92,8 +130,12 @@ struct TrueAccount {
 struct GroundTruth {
   explicit GroundTruth(Environment& run_environment);
 
-  /// P1. Call after each change. `surplus` is reserved in addition to the account's exposure.
-  void check_exposure(AccountId account_id, std::int64_t surplus = 0);
+  /// P1. Call after each change. The use stays within the balance, or within the retained credit
+  /// after a lowering.
+  void check_exposure(AccountId account_id);
+  /// P1. Call when `order` has raised the exposure, at an engine whose newest control of the
+  /// account has `control_sequence`. `surplus` is reserved in addition.
+  void check_increase(const TrueOrder& order, std::int64_t surplus, Sequence control_sequence);
   /// P2. Call when an order or a withdrawal that `gateway_id` approved under `epoch` commits.
   void check_single_owner(AccountId account_id, Epoch epoch, GatewayId gateway_id);
   /// P3. `source` has reported these amounts as of `sequence`.
@@ -107,6 +149,8 @@ struct GroundTruth {
   const Sequence base_sequence;
   std::map<AccountId, TrueAccount> accounts;
   std::vector<Instrument> instruments;
+  std::map<InstrumentId, InstrumentLimits> instrument_limits;
+  std::vector<Firm> firms;
   std::map<Username, Credential> credentials;
   std::map<Username, std::vector<AccountId>> login_accounts;
   MarketPhase market_phase = MarketPhase::kOpen;

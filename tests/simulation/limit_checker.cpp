@@ -12,22 +12,25 @@ using enum RejectReason;
 using Decision = LimitChecker::Decision;
 
 constexpr RejectReason kOrderLimits[] = {kRestrictedSymbol, kOrderQuantityLimit,
-                                         kOrderNotionalLimit, kOpenOrderLimit};
+                                         kOrderNotionalLimit, kOpenOrderLimit, kFirmSuspended};
 
 bool exceeds_limit(std::int64_t value, std::int64_t limit) { return limit != 0 && value > limit; }
 
 /// `open_order_count` excludes the order of `decision`.
 bool violates_limit(RejectReason limit, const Decision& decision, const TrueLedger& ledger,
                     std::int64_t open_order_count) {
+  const InstrumentId instrument_id = decision.instrument_id.value_or(kNoInstrument);
   switch (limit) {
+    case kFirmSuspended:
+      return ledger.is_firm_blocked;
     case kRestrictedSymbol:
       return decision.instrument_id &&
              ledger.restricted_instruments.contains(*decision.instrument_id);
     case kOrderQuantityLimit:
-      return exceeds_limit(decision.quantity, ledger.limits.max_order_quantity);
+      return exceeds_limit(decision.quantity, ledger.get_max_quantity(instrument_id));
     case kOrderNotionalLimit:
       return exceeds_limit(decision.quantity * decision.price,
-                           ledger.limits.max_order_notional.units);
+                           ledger.get_max_notional(instrument_id));
     default:
       return !decision.is_replace &&
              exceeds_limit(open_order_count + 1, ledger.limits.max_open_orders);
@@ -39,6 +42,13 @@ bool violates_limit(RejectReason limit, const Decision& decision, const TrueLedg
 bool justifies_reject(RejectReason reason, const Decision& decision, const TrueLedger& ledger) {
   if (reason == kMessageRateLimit) {
     return ledger.limits.max_messages_per_second != 0;
+  }
+  if (reason == kPositionLimit) {
+    return !ledger.position_limits.empty();
+  }
+  if ((reason == kOrderQuantityLimit || reason == kOrderNotionalLimit) && !decision.instrument_id &&
+      !ledger.instrument_limits.empty()) {
+    return true;
   }
   if (reason == kRestrictedSymbol && !decision.instrument_id) {
     return !ledger.restricted_instruments.empty();
@@ -89,7 +99,8 @@ void LimitChecker::check_approval(const Decision& decision, Epoch epoch) {
 }
 
 void LimitChecker::check_reject(const Decision& decision, RejectReason reason) const {
-  if (reason != kMessageRateLimit && std::ranges::count(kOrderLimits, reason) == 0) {
+  if (reason != kMessageRateLimit && reason != kPositionLimit &&
+      std::ranges::count(kOrderLimits, reason) == 0) {
     return;
   }
   const auto ledgers = get_ledgers(decision);

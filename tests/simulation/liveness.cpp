@@ -40,6 +40,7 @@ class LivenessCheck {
     KESTREL_RETURN_IF_ERROR(remove_restrictions());
     KESTREL_RETURN_IF_ERROR(wait_until_converged("finish the requests"));
     KESTREL_RETURN_IF_ERROR(cancel_all_orders());
+    KESTREL_RETURN_IF_ERROR(restore_gross_balances());
     KESTREL_RETURN_IF_ERROR(set_available_balances(2 * kMidPrice));
     KESTREL_RETURN_IF_ERROR(trade_available_balances());
     cluster_.history.drain_logs();
@@ -147,6 +148,20 @@ class LivenessCheck {
       }
     }
     return wait_until_converged("release every reservation");
+  }
+
+  /// Leaves each account in gross mode, with a balance that covers its executions.
+  Result<> restore_gross_balances() {
+    for (const auto& [account_id, account] : cluster_.truth.accounts) {
+      if (account.get_ledger().is_net()) {
+        cluster_.admin.submit_event(EventType::kExposureModeSet, account_id, ExposureMode::kGross);
+      }
+      if (account.get_exposure() > account.get_ledger().balance) {
+        cluster_.admin.submit_event(EventType::kBalanceSet, account_id,
+                                    BalanceChange{Money{account.get_exposure()}});
+      }
+    }
+    return wait_until_converged("restore gross balances");
   }
 
   Result<> set_available_balances(std::int64_t amount) {

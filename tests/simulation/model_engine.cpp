@@ -61,6 +61,8 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return;
     case MessageType::kEngineCommand:
       return on_command(load_value<EngineCommand>(message).event);
+    case MessageType::kFirmControl:
+      return on_firm_control(load_value<FirmControl>(message));
     default:
       KESTREL_ASSERT(false, "the model lacks message type {}", get_message_type(message));
   }
@@ -109,7 +111,8 @@ bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id)
     ++coverage["sim_expired_orders"];
     return false;
   }
-  if (stamp.sequence < control_sequences_[request.account_id]) {
+  if (stamp.sequence < std::max(control_sequences_[request.account_id],
+                                instrument_control_sequences_[instrument_id])) {
     ++coverage["sim_orders_behind_controls"];
     return false;
   }
@@ -123,14 +126,16 @@ bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id)
 /// Does not trust the stamp: the order must obey this engine's newest control, or a later one.
 void ModelEngine::check_controls(const TrueOrder& order, std::int64_t reserve_price) {
   const auto permits_order = [&](const TrueLedger& ledger) {
-    const std::int64_t max_notional = ledger.limits.max_order_notional.units;
-    const Quantity max_quantity = ledger.limits.max_order_quantity;
-    return !ledger.restricted_instruments.contains(order.instrument_id) &&
+    const std::int64_t max_notional = ledger.get_max_notional(order.instrument_id);
+    const std::int64_t max_quantity = ledger.get_max_quantity(order.instrument_id);
+    return !ledger.is_firm_blocked &&
+           !ledger.restricted_instruments.contains(order.instrument_id) &&
            (max_quantity == 0 || order.accepted_quantity <= max_quantity) &&
            (max_notional == 0 || reserve_price * order.accepted_quantity <= max_notional);
   };
   const TrueAccount& account = truth_.accounts[order.account_id];
-  const Sequence sequence = control_sequences_[order.account_id];
+  const Sequence sequence = std::max(control_sequences_[order.account_id],
+                                     instrument_control_sequences_[order.instrument_id]);
   truth_.environment.checks.require(
       sequence > truth_.get_last_sequence() ||
           std::any_of(&account.find_ledger_at(sequence), &account.get_ledger() + 1, permits_order),
@@ -139,7 +144,28 @@ void ModelEngine::check_controls(const TrueOrder& order, std::int64_t reserve_pr
       order.account_id, sequence);
 }
 
-void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
+void ModelEngine::check_position(const TrueOrder& order) {
+  const TrueAccount& account = truth_.accounts[order.account_id];
+  const Sequence sequence = control_sequences_[order.account_id];
+  if (sequence > truth_.get_last_sequence()) {
+    return;
+  }
+  std::int64_t limit = 0;
+  std::for_each(
+      &account.find_ledger_at(sequence), &account.get_ledger() + 1, [&](const TrueLedger& ledger) {
+        limit = std::max(limit, ledger.get_max_position(order.instrument_id, is_buy(order.side)));
+      });
+  if (limit != PositionLimit::kUnlimited) {
+    const std::int64_t position =
+        account.count_position(order.instrument_id, is_buy(order.side), day_number_);
+    truth_.environment.coverage["sim_orders_at_position_limit"] += position == limit ? 1 : 0;
+    truth_.environment.checks.require(position <= limit, Check::kAccountLimit,
+                                      "order {} raises the position of account {} to {} > limit {}",
+                                      order.order_id, order.account_id, position, limit);
+  }
+}
+
+void ModelEngine::accept_order(TrueOrder terms, const auto& request, const TrueOrder& original) {
   terms.account_id = request.account_id;
   terms.order_id = request.order_id;
   terms.client_order_id = request.attributes.client_order_id;
@@ -167,7 +193,13 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   const std::int64_t reserve_price = to_underlying(request.reserve_price);
   check_controls(order, reserve_price);
   set_open_quantity(order, order.accepted_quantity);
-  truth_.check_exposure(order.account_id, (reserve_price - order.price) * order.open_quantity);
+  if (reserve_price * order.open_quantity > original.price * original.open_quantity) {
+    truth_.check_increase(order, (reserve_price - order.price) * order.open_quantity,
+                          control_sequences_[order.account_id]);
+  }
+  if (order.open_quantity > original.open_quantity) {
+    check_position(order);
+  }
   const bool may_rest = match_order(order, reserve_price, request.self_trade_prevention);
   if (!may_rest || request.policy == ExecutionPolicy::make_immediate_or_cancel()) {
     cancel_order(order);
@@ -197,12 +229,13 @@ void ModelEngine::on_request(const ReplaceRequest& request) {
     ++truth_.environment.coverage["sim_uncovered_replaces"];
     return;
   }
+  const TrueOrder replaced_order = *original;
   set_open_quantity(*original, 0);
   accept_order({.instrument_id = original->instrument_id,
                 .side = original->side,
                 .accepted_quantity = quantity,
                 .chain_executed_quantity = original->chain_executed_quantity},
-               request);
+               request, replaced_order);
 }
 
 void ModelEngine::on_request(const CancelRequest& request) {
@@ -237,9 +270,26 @@ void ModelEngine::on_command(const StreamEvent& event) {
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
   } else if (event.type == EventType::kMassCancelOrdered) {
     cancel_account_orders(event.account_id, event.get_body<MassCancelOrder>().instrument_id);
-  } else if (event.type != EventType::kCredentialChanged) {
+  } else if (event.type == EventType::kPositionLimitSet) {
+    control_sequences_[event.get_body<PositionLimit>().account_id] = event.sequence;
+  } else if (event.type == EventType::kInstrumentLimitsSet) {
+    instrument_control_sequences_[event.get_body<InstrumentLimits>().instrument_id] =
+        event.sequence;
+  } else if (event.account_id != kNoAccount) {
     control_sequences_[event.account_id] = event.sequence;
   }
+}
+
+void ModelEngine::on_firm_control(const FirmControl& control) {
+  const std::size_t order_count = resting_orders_.size();
+  for (const AccountId account_id : control.get_account_ids()) {
+    control_sequences_[account_id] = control.sequence;
+    if (control.cancels_orders) {
+      cancel_account_orders(account_id, kNoInstrument);
+    }
+  }
+  truth_.environment.coverage["sim_orders_canceled_by_firm_kills"] +=
+      order_count - resting_orders_.size();
 }
 
 void ModelEngine::set_instrument(const Instrument& instrument) {
@@ -298,6 +348,8 @@ void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_
   TrueAccount& account = truth_.accounts[order.account_id];
   account.executions.insert(execution);
   account.executed_value += price * quantity;
+  account.net_executed_value += (is_buy(order.side) ? 1 : -1) * price * quantity;
+  order.executed_quantity += quantity;
   truth_.unreported_executions[to_underlying(engine_id_)].push_back(execution);
   order.chain_executed_quantity += quantity;
   set_open_quantity(order, order.open_quantity - quantity);
@@ -327,8 +379,10 @@ void ModelEngine::cancel_account_orders(AccountId account_id, InstrumentId instr
 }
 
 void ModelEngine::set_open_quantity(TrueOrder& order, Quantity quantity) {
-  truth_.accounts[order.account_id].open_value +=
-      order.price * quantity - order.price * order.open_quantity;
+  TrueAccount& account = truth_.accounts[order.account_id];
+  const std::int64_t change = order.price * quantity - order.price * order.open_quantity;
+  account.open_value += change;
+  account.open_buy_value += is_buy(order.side) ? change : 0;
   order.open_quantity = quantity;
   if (quantity == 0) {
     std::erase(resting_orders_, &order);

@@ -6,6 +6,7 @@
 
 #include "simulation/ground_truth.h"
 #include "wire/order_messages.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::simulation {
 
@@ -36,12 +37,15 @@ class ModelEngine {
   void on_request(const ModifyRequest& request);
   void on_request(const MassCancelRequest& request);
   void on_command(const StreamEvent& event);
+  void on_firm_control(const FirmControl& control);
   void set_instrument(const Instrument& instrument);
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
   void raise_fence(AccountId account_id, const Fence& fence);
 
   void check_controls(const TrueOrder& order, std::int64_t reserve_price);
-  void accept_order(TrueOrder terms, const auto& request);
+  void check_position(const TrueOrder& order);
+  /// `original` is the replaced order as it was, or has no open quantity.
+  void accept_order(TrueOrder terms, const auto& request, const TrueOrder& original = {});
   /// Returns false if the remainder of `taker` must not rest.
   bool match_order(TrueOrder& taker, std::int64_t reserve_price, SelfTradePrevention prevention);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
@@ -65,6 +69,7 @@ class ModelEngine {
   std::map<InstrumentId, Instrument> instruments_;
   std::map<GatewayId, Stamp> stamps_;
   std::map<AccountId, Sequence> control_sequences_;
+  std::map<InstrumentId, Sequence> instrument_control_sequences_;
   std::map<AccountId, Fence> fences_;
   std::vector<TrueOrder*> resting_orders_;  // Oldest first.
 };

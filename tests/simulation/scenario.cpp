@@ -92,6 +92,19 @@ void draw_genesis(Random& random, Scenario& scenario) {
   }
 }
 
+/// Some runs have accounts in net mode, and some have all of their accounts in one named firm.
+void draw_risk_settings(Random& random, Genesis& genesis) {
+  const double net_probability = random.draw_value({0.0, 0.0, 0.5, 1.0});
+  if (random.draw_chance(0.3)) {
+    genesis.firms.push_back({.name = *pad_text<FirmName>("north"), .id = FirmId{1}});
+  }
+  for (GenesisAccount& account : genesis.accounts) {
+    account.limits.exposure_mode =
+        random.draw_chance(net_probability) ? ExposureMode::kNet : ExposureMode::kGross;
+    account.firm_id = genesis.firms.back().id;
+  }
+}
+
 void enlarge_scenario(Scenario& scenario) {
   scenario.gateway_count = 100;
   scenario.config.engine_count = 32;
@@ -121,6 +134,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
     enlarge_scenario(scenario);
   }
   draw_genesis(random, scenario);
+  draw_risk_settings(random, scenario.genesis);
   scenario.config.gateway_count = scenario.gateway_count;
   return scenario;
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::simulation {
 
@@ -9,15 +10,84 @@ void StreamModel::on_event(const StreamEvent& event) {
   spdlog::debug("stream event {}: type {} account {} owner {}", event.sequence, event.type,
                 event.account_id, event.owner);
   truth_.events.push_back(event);
+  checks_.require(
+      !unfinished_move_ || (event.type == EventType::kDeposit &&
+                            event.account_id == unfinished_move_->recipient_id &&
+                            event.get_body<Transfer>().amount == unfinished_move_->transfer.amount),
+      Check::kExactBalance, "event {} is not the deposit of a credit move", event.sequence);
   if (event.account_id == kNoAccount) {
     on_reference_event(event);
-    return;
+    on_risk_event(event);
+  } else {
+    TrueAccount& account = truth_.accounts[event.account_id];
+    on_account_event(event, account, append_ledger(account, event));
+    truth_.check_exposure(event.account_id);
   }
-  TrueAccount& account = truth_.accounts[event.account_id];
+  if (event.type != EventType::kTradeReport && !unfinished_move_) {
+    check_firm_limits(event);
+  }
+}
+
+TrueLedger& StreamModel::append_ledger(TrueAccount& account, const StreamEvent& event) {
   account.ledgers.push_back(account.get_ledger());
   account.ledgers.back().sequence = event.sequence;
-  on_account_event(event, account, account.ledgers.back());
-  truth_.check_exposure(event.account_id);
+  return account.ledgers.back();
+}
+
+void StreamModel::on_risk_event(const StreamEvent& event) {
+  if (event.type == EventType::kFirmChanged) {
+    const Firm firm = event.get_body<FirmChange>().firm;
+    truth_.firms.at(to_underlying(firm.id)) = firm;
+    for (auto& [account_id, account] : truth_.accounts) {
+      if (account.get_ledger().firm_id == firm.id) {
+        append_ledger(account, event).is_firm_blocked = firm.is_killed || firm.is_suspended;
+      }
+    }
+  } else if (event.type == EventType::kInstrumentLimitsSet) {
+    const auto limits = event.get_body<InstrumentLimits>();
+    truth_.instrument_limits[limits.instrument_id] = limits;
+    for (auto& [account_id, account] : truth_.accounts) {
+      append_ledger(account, event).instrument_limits = truth_.instrument_limits;
+    }
+  } else if (event.type == EventType::kPositionLimitSet) {
+    const auto limit = event.get_body<PositionLimit>();
+    auto& limits = append_ledger(truth_.accounts.at(limit.account_id), event).position_limits;
+    limits[limit.instrument_id] = limit;
+    std::erase_if(limits, [](const auto& entry) { return entry.second.is_removal(); });
+  } else if (event.type == EventType::kNextBalanceSet) {
+    const auto next = event.get_body<AccountAmount>();
+    truth_.accounts.at(next.account_id).next_balance =
+        next.has_amount ? std::optional{next.amount.units} : std::nullopt;
+  } else if (event.type == EventType::kCreditRetained) {
+    const auto credit = event.get_body<AccountAmount>();
+    truth_.accounts.at(credit.account_id).retained_credit = credit.amount.units;
+    truth_.environment.coverage["sim_credits_retained"] += credit.has_amount ? 1 : 0;
+    truth_.check_exposure(credit.account_id);
+  }
+}
+
+std::int64_t StreamModel::sum_credit(FirmId firm_id) const {
+  std::int64_t credit = 0;
+  for (const auto& [account_id, account] : truth_.accounts) {
+    credit += account.get_ledger().firm_id == firm_id ? account.get_credit() : 0;
+  }
+  return credit;
+}
+
+// A switch to gross mode can retain more, and a credit move first ends its donor's retention.
+void StreamModel::check_firm_limits(const StreamEvent& event) {
+  for (const Firm& firm : truth_.firms | std::views::drop(1)) {
+    const std::int64_t credit = sum_credit(firm.id);
+    std::int64_t& previous_credit = firm_credits_.try_emplace(firm.id, credit).first->second;
+    if (event.type == EventType::kCreditRetained) {
+      previous_credit = std::max(previous_credit, credit);
+      continue;
+    }
+    checks_.require(firm.limit == Money{} || credit <= std::max(firm.limit.units, previous_credit),
+                    Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}",
+                    event.sequence, firm.id, credit, firm.limit.units);
+    previous_credit = credit;
+  }
 }
 
 void StreamModel::on_reference_event(const StreamEvent& event) {
@@ -46,7 +116,20 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
     case EventType::kTradeReport:
       on_trade_report(event, ledger);
       break;
+    case EventType::kBalanceSet:
+      ledger.balance = event.get_body<BalanceChange>().balance.units;
+      account.limit_sequence = event.sequence;
+      truth_.environment.coverage["sim_balances_set_below_use"] +=
+          account.get_available() < 0 ? 1 : 0;
+      break;
+    case EventType::kExposureModeSet:
+      ledger.limits.exposure_mode = event.get_body<ExposureMode>();
+      account.limit_sequence = event.sequence;
+      account.is_use_unmeasured = true;
+      break;
     case EventType::kAccountCreated:
+      ledger.instrument_limits = truth_.instrument_limits;
+      [[fallthrough]];
     case EventType::kDeposit:
     case EventType::kWithdrawal:
       on_transfer(event, ledger);
@@ -76,6 +159,7 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
                       "event {} resets account {} during a trading day", event.sequence,
                       event.account_id);
       account.executed_value -= std::exchange(ledger.filled, 0);
+      account.net_executed_value -= std::exchange(ledger.net_filled, 0);
       break;
     default:
       break;
@@ -95,12 +179,15 @@ void StreamModel::on_trade_report(const StreamEvent& event, TrueLedger& ledger) 
     expected.pop_front();
   }
   ledger.filled += execution.price * execution.quantity;
+  ledger.net_filled += (is_buy(report.side) ? 1 : -1) * execution.price * execution.quantity;
 }
 
 void StreamModel::on_transfer(const StreamEvent& event, TrueLedger& ledger) {
   const auto transfer = event.get_body<Transfer>();
-  checks_.require(transfer_ids_.insert(transfer.request_id).second, Check::kExactBalance,
-                  "event {} applies request {} again", event.sequence, transfer.request_id);
+  checks_.require(std::exchange(unfinished_move_, std::nullopt) ||
+                      transfer_ids_.insert(transfer.request_id).second,
+                  Check::kExactBalance, "event {} applies request {} again", event.sequence,
+                  transfer.request_id);
   if (event.type == EventType::kWithdrawal) {
     if (ledger.is_killed) {
       ++truth_.environment.coverage["sim_withdrawals_while_killed"];
@@ -109,6 +196,13 @@ void StreamModel::on_transfer(const StreamEvent& event, TrueLedger& ledger) {
       truth_.check_single_owner(event.account_id, ledger.epoch, event.owner);
     }
     ledger.balance -= transfer.amount.units;
+    checks_.require(truth_.accounts[event.account_id].get_available() >= 0, Check::kExposure,
+                    "event {} withdraws more than account {} has available", event.sequence,
+                    event.account_id);
+    if (const auto move = event.get_body<CreditMove>(); move.has_recipient) {
+      unfinished_move_ = move;
+      ++truth_.environment.coverage["sim_credit_moves"];
+    }
   } else {
     ledger.balance += transfer.amount.units;
   }
@@ -157,6 +251,8 @@ void StreamModel::check_day_boundary() {
   for (const auto& [account_id, account] : truth_.accounts) {
     checks_.require(account.get_exposure() == 0, Check::kExactBalance,
                     "account {} starts a day with exposure {}", account_id, account.get_exposure());
+    checks_.require(!account.next_balance && account.retained_credit == 0, Check::kExactBalance,
+                    "account {} starts a day with a next balance or a retained credit", account_id);
   }
 }
 

@@ -16,6 +16,11 @@ class StreamModel {
 
  private:
   void on_reference_event(const StreamEvent& event);
+  void on_risk_event(const StreamEvent& event);
+  /// Returns a copy of the account's ledger, which holds from `event` on.
+  static TrueLedger& append_ledger(TrueAccount& account, const StreamEvent& event);
+  [[nodiscard]] std::int64_t sum_credit(FirmId firm_id) const;
+  void check_firm_limits(const StreamEvent& event);
   void on_account_event(const StreamEvent& event, TrueAccount& account, TrueLedger& ledger);
   void on_trade_report(const StreamEvent& event, TrueLedger& ledger);
   void on_transfer(const StreamEvent& event, TrueLedger& ledger);
@@ -27,6 +32,8 @@ class StreamModel {
   GroundTruth& truth_;
   const Checks& checks_;
   std::set<RequestId> transfer_ids_;
+  std::optional<CreditMove> unfinished_move_;    // Its deposit is the next event.
+  std::map<FirmId, std::int64_t> firm_credits_;  // After the last whole action.
 };
 
 }  // namespace kestrel::simulation

@@ -109,8 +109,9 @@ class alignas(64) AccountChecker {
     return session_index == view_session_index_ || order_id > state_.highest_reused_id;
   }
   /// Returns the change of the account's exposure.
-  Money set_open_quantity(Order& order, Quantity quantity);
-  void open_order(Order& order, Quantity quantity, ouch::OrderState state);
+  Exposure set_open_quantity(Order& order, Quantity quantity);
+  void open_order(Order& order, Quantity quantity, ouch::OrderState state,
+                  Money replaced_value = {});
   /// Returns true if `order`, which may be null, has `quantity` open.
   [[nodiscard]] bool check_reduction(const Order* order, OrderId order_id, Quantity quantity,
                                      const char* action) const;

@@ -8,7 +8,8 @@ namespace kestrel::history {
 AccountChecker::AccountChecker(ShardState& shard, const AccountConfig& config)
     : state_{.shard = shard, .id = config.id} {
   if (shard.result.starts_at_genesis) {
-    state_.replay.set_baseline({config.balance, config.filled});
+    state_.replay.set_baseline({config.balance, config.filled}, config.mode);
+    state_.has_all_executions = config.filled == Money{};
   }
   if (config.has_automatic_cancels) {
     allow_automatic_cancels();
@@ -50,8 +51,13 @@ void AccountChecker::on_trade_report(Sequence sequence, const TradeReport& repor
       .precedes_quiescence = !state_.shard.is_quiescent,
       .reserve_price = is_buy(report.side) || is_pending_replace ? report.reserve_price : Price{}};
   if (!client_id_) {
-    state_.executed_value += execution.get_value();
-  } else if (pair_execution(execution) && state_.shard.day_number >= restart_day_number_) {
+    state_.executed_value +=
+        Exposure::from_executed_value(is_buy(report.side), execution.get_value());
+    return;
+  }
+  // The trade may precede the first login, or be of an order that its restatement has.
+  state_.has_all_executions &= report.order_id >= first_order_id_;
+  if (pair_execution(execution) && state_.shard.day_number >= restart_day_number_) {
     // LogRouter reports duplicates. An earlier day's ids do not show how far the stream has come.
     exposure_check_.on_trade_report(state_, report);
     restatement_check_.on_trade_report(state_, report.order_id);

@@ -48,18 +48,20 @@ void AccountChecker::mark_acked(Order& order, bool is_of_current_day) {
   }
 }
 
-Money AccountChecker::set_open_quantity(Order& order, Quantity quantity) {
-  if (quantity > order.open_quantity && !state_.check_sum_range(state_.open_value)) {
+Exposure AccountChecker::set_open_quantity(Order& order, Quantity quantity) {
+  if (quantity > order.open_quantity && !state_.check_sum_range(state_.open_value.gross)) {
     quantity = order.open_quantity;
   }
-  const Money change = compute_notional(order.price, quantity) - order.get_open_value();
+  const auto change = Exposure::from_open_value(
+      is_buy(order.side), compute_notional(order.price, quantity) - order.get_open_value());
   state_.open_value += change;
   order.open_quantity = quantity;
   order.state = quantity > 0 ? OrderState::kOpen : OrderState::kClosed;
   return change;
 }
 
-void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderState state) {
+void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderState state,
+                                Money replaced_value) {
   const Quantity expected_quantity =
       order.quantity - std::min(order.quantity, order.executed_quantity);
   if (quantity != expected_quantity && !order.is_ambiguous) {
@@ -67,9 +69,10 @@ void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderStat
                          "acked with quantity {}, but {} was requested and {} executed", quantity,
                          order.quantity, order.executed_quantity);
   }
-  const Money change = set_open_quantity(order, state == ouch::OrderState::kLive ? quantity : 0);
+  const Exposure change = set_open_quantity(order, state == ouch::OrderState::kLive ? quantity : 0);
   refusal_check_.on_exposure_change(order.request_index, change);
-  exposure_check_.check_exposure(state_, order.id, order.send_sequence);
+  exposure_check_.check_exposure(
+      state_, {order.id, order.send_sequence, is_buy(order.side), change.gross <= replaced_value});
 }
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Accepted& report) {
@@ -84,24 +87,26 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
     return;
   }
   Order* original = state_.orders.find_order(report.original_order_id);
+  const Money replaced_value = original != nullptr ? original->get_open_value() : Money{};
   if (original != nullptr && original->state == OrderState::kOpen) {
     order->executed_quantity = original->executed_quantity;
     if (!is_buy(order->side)) {
       exposure_check_.on_sell_replaced(order->id);
     }
     // Like a cancel's, its release funds no earlier request, even one that is answered later.
-    const Money removed = set_open_quantity(*original, 0);
-    const Money reduction =
-        std::min(Money{}, removed + compute_notional(order->price, report.quantity));
+    const Exposure removed = set_open_quantity(*original, 0);
+    const auto reduction = Exposure::from_open_value(
+        is_buy(order->side),
+        std::min(Money{}, removed.gross + compute_notional(order->price, report.quantity)));
     refusal_check_.on_exposure_change(order->request_index, removed - reduction);
-    if (reduction != Money{}) {
+    if (reduction.gross != Money{}) {
       refusal_check_.on_cancel(state_, order->request_index, reduction);
     }
   } else {
     state_.add_violation(Promise::kProtocol, order->id, "replaces order {}, which is not open",
                          report.original_order_id);
   }
-  open_order(*order, report.quantity, report.state);
+  open_order(*order, report.quantity, report.state, replaced_value);
 }
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled& report) {
@@ -110,7 +115,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
       !check_reduction(order, report.order_id, report.quantity, "canceled")) {
     return;
   }
-  const Money change = set_open_quantity(*order, order->open_quantity - report.quantity);
+  const Exposure change = set_open_quantity(*order, order->open_quantity - report.quantity);
   if (report.reason == CancelReason::kUser) {
     // The report does not name its request. The latest candidate favors the gateway.
     refusal_check_.on_cancel(state_,
@@ -153,13 +158,16 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Executed
     on_unapplied_execution(*execution);
   } else if (check_reduction(order, report.order_id, report.quantity, "executed")) {
     order->executed_quantity += report.quantity;
-    const Money change =
-        execution->get_value() + set_open_quantity(*order, order->open_quantity - report.quantity);
-    if (change != Money{}) {
+    const Exposure change =
+        Exposure::from_executed_value(is_buy(order->side), execution->get_value()) +
+        set_open_quantity(*order, order->open_quantity - report.quantity);
+    // The fill of a resting order is concurrent with the requests that follow that order.
+    if (change.gross != Money{} || report.liquidity == Liquidity::kRemoved) {
       refusal_check_.on_exposure_change(order->request_index, change);
     }
-    if (change > Money{}) {
-      exposure_check_.check_exposure(state_, order->id, order->send_sequence);
+    if (change.gross > Money{}) {
+      exposure_check_.check_exposure(state_, {order->id, order->send_sequence, is_buy(order->side),
+                                              order->original_id != OrderId{}});
     }
   }
 }
@@ -193,7 +201,7 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
     state_.add_violation(Promise::kProtocol, order->id, "executed at {}, through its limit {}",
                          format_price(execution.price), format_price(order->price));
   }
-  if (!state_.check_sum_range(state_.executed_value)) {
+  if (!state_.check_sum_range(state_.executed_value.gross)) {
     return std::nullopt;
   }
   if (state_.shard.has_stream() && !pair_execution(execution)) {
@@ -204,7 +212,10 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
     }
     return std::nullopt;
   }
-  state_.executed_value += execution.get_value();
+  const std::optional<Side> side =
+      has_terms && order->side != Side{} ? order->side : report.order_side;
+  state_.has_all_executions &= side.has_value();
+  state_.executed_value += Exposure::from_executed_value(side == Side::kBuy, execution.get_value());
   if (is_of_current_day) {
     state_.highest_accepted_id = std::max(state_.highest_accepted_id, report.order_id);
   }
@@ -212,7 +223,8 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
 }
 
 void AccountChecker::on_unapplied_execution(const Execution& execution) {
-  refusal_check_.on_exposure_change(0, execution.get_value());
+  const Money value = execution.get_value();
+  refusal_check_.on_exposure_change(0, {value, {value, value}});
   restatement_check_.on_unapplied_execution(execution);
 }
 
@@ -258,7 +270,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const BalanceAnswer&
   if (answer.epoch >= view_epoch_) {
     exposure_check_.on_balance_answer(answer.sequence);
   }
-  if (answer.reserved == state_.open_value) {
+  if (answer.reserved == state_.open_value.gross) {
     refusal_check_.on_withdrawals_settled(answer.sequence);
   }
   if (state_.shard.is_quiescent) {

@@ -7,6 +7,7 @@ namespace kestrel::history {
 
 void AccountChecker::on_session_start(std::uint32_t client_id) {
   is_continuous_ &= client_id_.value_or(client_id) == client_id;
+  state_.has_all_executions &= is_continuous_;
   client_id_ = client_id;
 }
 
@@ -19,6 +20,7 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
     first_order_id_ = restatement.next_order_id;
   } else {
     is_continuous_ &= restatement.has_all_executions;
+    state_.has_all_executions &= is_continuous_;
     for (const ouch::Executed& report : restatement.executions) {
       apply_restated_execution(report, restatement);
     }
@@ -40,8 +42,11 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   // The fences follow the grant, but can precede `start_sequence` if the client reads late.
   const Sequence grant_sequence =
       min_epoch ? balance_check_.find_grant_sequence(*min_epoch) : kMaxSequence;
-  exposure_check_.check_exposure(state_, state_.highest_accepted_id,
-                                 std::min(restatement.start_sequence, grant_sequence));
+  const Sequence sequence = std::min(restatement.start_sequence, grant_sequence);
+  exposure_check_.check_exposure(state_, {state_.highest_accepted_id, sequence, true, true});
+  if (state_.replay.has_net_mode()) {
+    exposure_check_.check_exposure(state_, {state_.highest_accepted_id, sequence, false, true});
+  }
 }
 
 // Order ids are per trading day, so a new day's client may use them again.

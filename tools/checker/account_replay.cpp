@@ -22,18 +22,36 @@ const TradeRing::Entry* TradeRing::find_entry(std::uint64_t index) const {
 }
 
 void AccountReplay::apply_trade(Sequence sequence, const TradeReport& report, TradeRing& ring) {
-  traded_value_ += compute_notional(report.price, report.quantity);
+  const Money value = compute_notional(report.price, report.quantity);
+  traded_value_ += value;
+  position_ += is_buy(report.side) ? value : Money{} - value;
   last_trade_ = {sequence, ring.append_entry({last_trade_, report.order_id, report.quantity,
                                               report.price, report.reserve_price})};
 }
 
 bool AccountReplay::apply_transfer(Sequence sequence, Money amount) {
+  return change_balance(sequence, amount, Money{} - std::min(amount, Money{}));
+}
+
+bool AccountReplay::set_balance(Sequence sequence, Money difference) {
+  has_set_limit_ = true;
+  return change_balance(sequence, difference, {});
+}
+
+void AccountReplay::set_mode(Sequence sequence, ExposureMode mode) {
+  has_set_limit_ = true;
+  Period period = periods_.back();
+  period.mode = mode;
+  append_period(sequence, period);
+}
+
+bool AccountReplay::change_balance(Sequence sequence, Money amount, Money withdrawn_amount) {
   Period period = periods_.back();
   period.net_deposits += amount;
   if (std::abs(period.net_deposits.units) > kMaxBalance.units) {
     return false;
   }
-  period.withdrawn_amount -= std::min(amount, Money{}).units;
+  period.withdrawn_amount += withdrawn_amount.units;
   append_period(sequence, period);
   return true;
 }
@@ -41,13 +59,15 @@ bool AccountReplay::apply_transfer(Sequence sequence, Money amount) {
 void AccountReplay::reset_filled(Sequence sequence) {
   Period period = periods_.back();
   period.traded_value_at_reset = traded_value_;
+  period.position_at_reset = position_;
   append_period(sequence, period);
 }
 
-void AccountReplay::set_baseline(Amounts amounts) {
+void AccountReplay::set_baseline(Amounts amounts, ExposureMode mode) {
+  baseline_mode_ = mode;
   has_baseline_ = true;
   baseline_ = amounts;
-  latest_limit_ = compute_limit(periods_.back());
+  latest_limit_ = compute_limit(periods_.back()).gross;
 }
 
 std::optional<AccountReplay::LaterTrades> AccountReplay::sum_trades_after(
@@ -71,13 +91,25 @@ AccountReplay::Amounts AccountReplay::get_amounts(Sequence sequence,
   return compute_amounts(*find_period(sequence), traded_value_ - later_trades.value);
 }
 
-Money AccountReplay::get_highest_limit(Sequence first, Sequence last) const {
+Exposure AccountReplay::get_highest_limit(Sequence first, Sequence last) const {
   auto period = find_period(first);
-  Money limit = compute_limit(*period);
+  Exposure limit = compute_limit(*period);
   for (++period; period != periods_.end() && period->first_sequence <= last; ++period) {
-    limit = std::max(limit, compute_limit(*period));
+    const Exposure other = compute_limit(*period);
+    limit = {std::max(limit.gross, other.gross),
+             {std::max(limit.net[0], other.net[0]), std::max(limit.net[1], other.net[1])}};
   }
   return limit;
+}
+
+bool AccountReplay::has_net_mode(Sequence first, Sequence last) const {
+  if (!has_set_limit_) {
+    return baseline_mode_ == ExposureMode::kNet;
+  }
+  return std::any_of(find_period(first), find_period(std::max(first, last)) + 1,
+                     [this](const Period& period) {
+                       return period.mode.value_or(baseline_mode_) == ExposureMode::kNet;
+                     });
 }
 
 WithdrawalSum AccountReplay::get_withdrawn_amount(Sequence sequence) const {
@@ -96,15 +128,16 @@ AccountReplay::Amounts AccountReplay::compute_amounts(const Period& period,
                                        : traded_value + baseline_.filled};
 }
 
-Money AccountReplay::compute_limit(const Period& period) const {
+Exposure AccountReplay::compute_limit(const Period& period) const {
   const Amounts amounts = compute_amounts(period, Money{});
-  return amounts.balance - amounts.filled;
+  return {amounts.balance - amounts.filled,
+          {amounts.balance - period.position_at_reset, amounts.balance + period.position_at_reset}};
 }
 
 void AccountReplay::append_period(Sequence sequence, Period period) {
   period.first_sequence = sequence;
   periods_.push_back(period);
-  latest_limit_ = compute_limit(period);
+  latest_limit_ = compute_limit(period).gross;
 }
 
 }  // namespace kestrel::history

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "checker/exposure.h"
 #include "wire/stream_event.h"
 
 namespace kestrel::history {
@@ -68,9 +69,12 @@ class AccountReplay {
   /// differ from the initial one by more than kMaxBalance.
   [[nodiscard]] bool apply_transfer(Sequence sequence, Money amount);
   void reset_filled(Sequence sequence);
+  /// As apply_transfer, but a lower balance is no withdrawal.
+  [[nodiscard]] bool set_balance(Sequence sequence, Money difference);
+  void set_mode(Sequence sequence, ExposureMode mode);
 
   /// Until the amounts at the start of the history are set, they count as 0.
-  void set_baseline(Amounts amounts);
+  void set_baseline(Amounts amounts, ExposureMode mode = ExposureMode::kGross);
   [[nodiscard]] bool has_baseline() const { return has_baseline_; }
 
   /// Returns std::nullopt if `ring` no longer reaches back to `sequence`.
@@ -79,9 +83,15 @@ class AccountReplay {
 
   [[nodiscard]] Amounts get_amounts(Sequence sequence, const LaterTrades& later_trades) const;
   [[nodiscard]] Money get_traded_value() const { return traded_value_; }
+  /// Returns the limit of the gross exposure, which is the strictest.
   [[nodiscard]] Money get_latest_limit() const { return latest_limit_; }
-  /// Returns the highest limit at any sequence from `first` through `last`.
-  [[nodiscard]] Money get_highest_limit(Sequence first, Sequence last) const;
+  /// Returns the highest limits at any sequence from `first` through `last`.
+  [[nodiscard]] Exposure get_highest_limit(Sequence first, Sequence last) const;
+  /// Returns whether the account was in net mode at any sequence from `first` through `last`.
+  [[nodiscard]] bool has_net_mode(Sequence first = {}, Sequence last = Sequence{UINT64_MAX}) const;
+  /// Returns whether a balance or a mode has been set, which can leave the exposure above the
+  /// limit.
+  [[nodiscard]] bool has_set_limit() const { return has_set_limit_; }
   /// Returns the sum of the withdrawals through `sequence`.
   [[nodiscard]] WithdrawalSum get_withdrawn_amount(Sequence sequence) const;
 
@@ -92,17 +102,23 @@ class AccountReplay {
     Money net_deposits;
     WithdrawalSum withdrawn_amount = 0;
     std::optional<Money> traded_value_at_reset;
+    Money position_at_reset;
+    std::optional<ExposureMode> mode;  // Absent for that of the baseline.
   };
 
   [[nodiscard]] std::vector<Period>::const_iterator find_period(Sequence sequence) const;
   [[nodiscard]] Amounts compute_amounts(const Period& period, Money traded_value) const;
-  [[nodiscard]] Money compute_limit(const Period& period) const;
+  [[nodiscard]] Exposure compute_limit(const Period& period) const;
+  [[nodiscard]] bool change_balance(Sequence sequence, Money amount, Money withdrawn_amount);
   void append_period(Sequence sequence, Period period);
 
   Money traded_value_;
+  Money position_;  // The buys less the sells in `traded_value_`.
   Money latest_limit_;
   TradeRing::Link last_trade_;
   bool has_baseline_ = false;
+  bool has_set_limit_ = false;
+  ExposureMode baseline_mode_ = ExposureMode::kGross;
   Amounts baseline_;
   std::vector<Period> periods_{Period{}};
 };

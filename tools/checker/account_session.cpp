@@ -33,7 +33,9 @@ void AccountSession::on_report(const ouch::AccountQueryResponse& report) {
     on_report(BalanceAnswer{*report.stream_sequence,
                             report.epoch.value_or(Epoch{}),
                             {*report.balance, *report.filled},
-                            *report.reserved});
+                            *report.reserved,
+                            report.buy_exposure,
+                            report.sell_exposure});
   }
 }
 

@@ -22,7 +22,8 @@ struct ShardState {
   bool has_other_clients = false;
   bool is_quiescent = false;
   bool has_new_cancel_on_disconnect = false;  // Some login enabled it after genesis.
-  Sequence stream_sequence{};                 // All events through it have been applied.
+  bool has_firm_kill = false;
+  Sequence stream_sequence{};      // All events through it have been applied.
   Sequence expiry_end_sequence{};  // An order sent before it may have expired with its day.
   std::uint32_t day_number = 0;    // Of the stream's latest market event.
   BandHistory bands;
@@ -41,8 +42,10 @@ struct AccountState {
   AccountId id{};
   RequestIndex request_count = 0;
   OrderTable orders;
-  Money open_value;      // Of the open orders, at their limit prices.
-  Money executed_value;  // Received by a client, or traded before the first login.
+  Exposure open_value;      // Of the open orders, at their limit prices.
+  Exposure executed_value;  // Received by a client, or traded before the first login.
+  /// A missing execution lowers the gross exposure, but raises one side's net exposure.
+  bool has_all_executions = true;
   OrderId highest_accepted_id{};
   OrderId highest_reused_id{};  // Late evidence of an id up to it may be of an earlier day's order.
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
@@ -74,7 +77,7 @@ struct AccountState {
   }
 
   /// Returns what the clients' reports show to have been spent, to compare with a replay's limit.
-  [[nodiscard]] Money get_exposure() const { return open_value + executed_value; }
+  [[nodiscard]] Exposure get_exposure() const { return open_value + executed_value; }
 
   template <typename... Arguments>
   void add_violation(Promise promise, OrderId order_id, fmt::format_string<Arguments...> format,

@@ -3,6 +3,21 @@
 #include "core/decimal.h"
 
 namespace kestrel::history {
+namespace {
+
+/// In net mode, lag across a day roll can overstate a side beyond the balance.
+bool exceeds_gross_balance(const BalanceAnswer& answer) {
+  return !answer.buy_exposure && answer.reserved + answer.amounts.filled > answer.amounts.balance;
+}
+
+void add_exposure_violation(const AccountState& account, const BalanceAnswer& answer) {
+  account.add_violation(Promise::kExposure, {},
+                        "the answer at sequence {} has reserved {} and filled {} for balance {}",
+                        answer.sequence, format_money(answer.reserved),
+                        format_money(answer.amounts.filled), format_money(answer.amounts.balance));
+}
+
+}  // namespace
 
 bool BalanceCheck::apply_event(AccountState& account, const StreamEvent& event) {
   check_pending_answers(account, event.sequence - 1);
@@ -20,7 +35,8 @@ bool BalanceCheck::apply_event(AccountState& account, const StreamEvent& event) 
     return false;
   }
   const AccountReplay& replay = account.replay;
-  if (replay.get_traded_value() > replay.get_latest_limit() && replay.has_baseline()) {
+  if (replay.get_traded_value() > replay.get_latest_limit() && replay.has_baseline() &&
+      !replay.has_set_limit() && !replay.has_net_mode()) {
     const auto [balance, filled] = replay.get_amounts(event.sequence, {});
     account.add_violation(Promise::kExposure, {}, "filled {} exceeds balance {} at sequence {}",
                           format_money(filled), format_money(balance), event.sequence);
@@ -52,6 +68,14 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
       return account.replay.apply_transfer(
           event.sequence, event.type == EventType::kWithdrawal ? Money{} - amount : amount);
     }
+    case EventType::kBalanceSet: {
+      const Money difference = event.get_body<BalanceChange>().difference;
+      return difference >= Money{} - kMaxBalance && difference <= kMaxBalance &&
+             account.replay.set_balance(event.sequence, difference);
+    }
+    case EventType::kExposureModeSet:
+      account.replay.set_mode(event.sequence, event.get_body<ExposureMode>());
+      return true;
     case EventType::kFilledReset:
       account.replay.reset_filled(event.sequence);
       return true;
@@ -69,8 +93,6 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
-    case EventType::kBalanceSet:
-    case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:
@@ -103,11 +125,8 @@ void BalanceCheck::on_answer(AccountState& account, const BalanceAnswer& answer)
   const auto [balance, filled] = answer.amounts;
   const auto [lowest, highest] = std::minmax({balance, filled, answer.reserved});
   const bool is_in_range = lowest >= Money{} && highest <= kMaxBalance;
-  if (!is_in_range || answer.reserved + filled > balance) {
-    account.add_violation(Promise::kExposure, {},
-                          "the answer at sequence {} has reserved {} and filled {} for balance {}",
-                          answer.sequence, format_money(answer.reserved), format_money(filled),
-                          format_money(balance));
+  if (!is_in_range || (!account.shard.has_stream() && exceeds_gross_balance(answer))) {
+    add_exposure_violation(account, answer);
   }
   if (is_in_range && account.shard.has_stream()) {
     pending_answers_.push_back(answer);
@@ -128,6 +147,9 @@ void BalanceCheck::check_pending_answers(AccountState& account, Sequence replaye
 }
 
 void BalanceCheck::check_answer(AccountState& account, const BalanceAnswer& answer) const {
+  if (exceeds_gross_balance(answer) && !account.replay.has_set_limit()) {
+    add_exposure_violation(account, answer);
+  }
   if (answer.epoch > epoch_ || (answer.epoch == epoch_ && !grant_sequences_.empty() &&
                                 answer.sequence < find_grant_sequence(epoch_))) {
     account.add_violation(Promise::kGapRefusal, {},
@@ -143,7 +165,9 @@ void BalanceCheck::check_answer(AccountState& account, const BalanceAnswer& answ
   const AccountReplay::Amounts expected =
       account.replay.get_amounts(answer.sequence, *later_trades);
   if (!account.replay.has_baseline()) {
-    account.replay.set_baseline({balance - expected.balance, filled - expected.filled});
+    account.replay.set_baseline({balance - expected.balance, filled - expected.filled},
+                                answer.buy_exposure ? ExposureMode::kNet : ExposureMode::kGross);
+    account.has_all_executions &= filled == Money{};
     return;
   }
   ++account.shard.result.counts.balance_answer_count;
@@ -181,19 +205,38 @@ void BalanceCheck::check_final_reserved(const AccountState& account,
   const auto later_trades = account.replay.sum_trades_after(answer.sequence, account.shard.trades);
   const bool has_unknown_trades = !account.shard.has_stream() && account.shard.has_other_clients;
   if (!later_trades || has_undelivered_executions || has_unknown_trades ||
-      executed_value != account.executed_value) {
+      executed_value.gross != account.executed_value.gross) {
     account.skip_check();
     return;
   }
   ++account.shard.result.counts.final_reserved_count;
   // An execution stays reserved until the gateway reads its trade report.
   const Money unconsumed_amount = later_trades->value + later_trades->surplus;
-  if (answer.reserved != open_value + unconsumed_amount) {
+  if (answer.reserved != open_value.gross + unconsumed_amount) {
     account.add_violation(
         Promise::kExactBalance, {},
         "final reserved is {} at sequence {}, but open orders reserve {} and later trades {}",
-        format_money(answer.reserved), answer.sequence, format_money(open_value),
+        format_money(answer.reserved), answer.sequence, format_money(open_value.gross),
         format_money(unconsumed_amount));
+  }
+  if (answer.buy_exposure && answer.sell_exposure && account.has_all_executions &&
+      account.shard.has_stream()) {
+    check_final_net_exposure(account);
+  }
+}
+
+void BalanceCheck::check_final_net_exposure(const AccountState& account) const {
+  const auto& [answer, open_value, executed_value] = *final_answer_;
+  const Exposure available = account.replay.get_highest_limit(answer.sequence, answer.sequence) -
+                             (open_value + executed_value);
+  const Money buy_exposure = answer.amounts.balance - available.net[1];
+  const Money sell_exposure = answer.amounts.balance - available.net[0];
+  if (answer.buy_exposure != buy_exposure || answer.sell_exposure != sell_exposure) {
+    account.add_violation(
+        Promise::kExactBalance, {},
+        "final net exposure is {} for buys and {} for sells, but the reports give {} and {}",
+        format_money(*answer.buy_exposure), format_money(*answer.sell_exposure),
+        format_money(buy_exposure), format_money(sell_exposure));
   }
 }
 

@@ -12,6 +12,8 @@ struct BalanceAnswer {
   Epoch epoch{};
   AccountReplay::Amounts amounts;
   Money reserved;
+  std::optional<Money> buy_exposure;  // Both are present in net mode.
+  std::optional<Money> sell_exposure;
 };
 
 /// P3: replays an account's chain of stream events and compares each balance answer with it.
@@ -38,14 +40,15 @@ class BalanceCheck {
  private:
   struct FinalAnswer {
     BalanceAnswer answer;
-    Money open_value;  // Of the account, when the answer arrived.
-    Money executed_value;
+    Exposure open_value;  // Of the account, when the answer arrived.
+    Exposure executed_value;
   };
 
   [[nodiscard]] bool apply_body(AccountState& account, const StreamEvent& event);
   void apply_epoch(const AccountState& account, const StreamEvent& event);
   void check_pending_answers(AccountState& account, Sequence replayed_sequence);
   void check_answer(AccountState& account, const BalanceAnswer& answer) const;
+  void check_final_net_exposure(const AccountState& account) const;
   void check_final_reserved(const AccountState& account, bool has_undelivered_executions) const;
 
   Sequence last_sequence_{};

@@ -32,6 +32,7 @@ CheckerConfig make_checker_config(const Genesis& genesis, std::size_t engine_cou
         {.id = account.id,
          .has_automatic_cancels =
              prevents_self_trades || cancel_on_disconnect_ids.contains(account.id),
+         .mode = account.limits.exposure_mode,
          .balance = account.balance,
          .filled = account.filled});
   }

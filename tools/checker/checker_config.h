@@ -13,11 +13,11 @@ inline constexpr std::size_t kDefaultRetainedTradeCount = 1 << 22;
 
 struct AccountConfig {
   AccountId id{};
-  std::uint16_t shard_index = 0;       // The shard that gets all of the account's sessions.
-  Flag has_automatic_cancels = false;  // Self-trade prevention or cancel-on-disconnect is on.
-  std::uint8_t padding = 0;
-  Money balance;  // At genesis.
-  Money filled;   // At genesis.
+  std::uint16_t shard_index = 0;             // The shard that gets all of the account's sessions.
+  Flag has_automatic_cancels = false;        // Self-trade prevention or cancel-on-disconnect is on.
+  ExposureMode mode = ExposureMode::kGross;  // At genesis.
+  Money balance;                             // At genesis.
+  Money filled;                              // At genesis.
 };
 
 struct CheckerConfig {

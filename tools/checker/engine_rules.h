@@ -5,6 +5,7 @@
 
 #include "checker/log_batch.h"
 #include "wire/order_messages.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::history {
 
@@ -21,9 +22,17 @@ class EngineRules {
     } else if (event.type == EventType::kMarketChanged) {
       const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
       open_sequence_ = is_open ? event.sequence : open_sequence_;
+    } else if (event.type == EventType::kPositionLimitSet) {
+      control_sequences_[event.get_body<PositionLimit>().account_id] = event.sequence;
     } else if (event.type != EventType::kAccountKilled &&
                event.type != EventType::kMassCancelOrdered) {
       control_sequences_[event.account_id] = event.sequence;
+    }
+  }
+
+  void on_firm_control(const FirmControl& control) {
+    for (const AccountId account_id : control.get_account_ids()) {
+      control_sequences_[account_id] = control.sequence;
     }
   }
 

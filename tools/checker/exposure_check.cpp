@@ -48,10 +48,10 @@ void ExposureCheck::resolve_excesses(const AccountState& account) {
   std::erase_if(excesses_, [&](const Excess& excess) { return resolve_excess(account, excess); });
 }
 
-void ExposureCheck::add_excess(const AccountState& account, OrderId order_id,
-                               Sequence send_sequence) {
+void ExposureCheck::add_excess(const AccountState& account, const Cause& cause) {
   constexpr std::size_t kMaxExcessCount = 1024;
-  const Excess excess{account.get_exposure() - undelivered_improvement_, send_sequence, order_id,
+  const Exposure exposure = account.get_exposure();
+  const Excess excess{exposure.gross - undelivered_improvement_, exposure.net[cause.is_buy], cause,
                       account.highest_accepted_id};
   if (resolve_excess(account, excess)) {
     return;
@@ -72,16 +72,26 @@ bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& ex
     }
     return has_stream_passed;
   }
-  const Money limit = account.replay.get_highest_limit(excess.send_sequence, excess.max_sequence);
-  if (excess.exposure <= limit) {
+  const Cause& cause = excess.cause;
+  // Net exposure never exceeds gross, so it is the measure if either mode may have applied.
+  const bool is_net = account.replay.has_net_mode(cause.send_sequence, excess.max_sequence);
+  const Money exposure = is_net ? excess.net_exposure : excess.exposure;
+  const Money limit = account.replay.get_highest_limit(cause.send_sequence, excess.max_sequence)
+                          .get_amount(is_net, cause.is_buy);
+  if (exposure <= limit) {
+    return true;
+  }
+  if ((is_net && !account.has_all_executions) ||
+      (cause.may_reuse_reservation && account.replay.has_set_limit())) {
+    account.skip_check();
     return true;
   }
   if (has_stream_passed) {
-    account.add_violation(Promise::kExposure, excess.order_id,
-                          "exposure {} exceeds by {} the highest balance since sequence {}, {} "
+    account.add_violation(Promise::kExposure, cause.order_id,
+                          "{}exposure {} exceeds by {} the highest balance since sequence {}, {} "
                           "(both include the fills of earlier days)",
-                          format_money(excess.exposure), format_money(excess.exposure - limit),
-                          excess.send_sequence, format_money(limit));
+                          is_net ? "net " : "", format_money(exposure),
+                          format_money(exposure - limit), cause.send_sequence, format_money(limit));
   }
   return has_stream_passed;
 }

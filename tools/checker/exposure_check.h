@@ -15,10 +15,20 @@ namespace kestrel::history {
 /// answer that follows the ack also bounds the events that the gateway had read.
 class ExposureCheck {
  public:
-  /// Call after each increase. `send_sequence` was committed before its cause was sent.
-  void check_exposure(const AccountState& account, OrderId order_id, Sequence send_sequence) {
-    if (account.get_exposure() > account.replay.get_latest_limit() && account.shard.has_stream()) {
-      add_excess(account, order_id, send_sequence);
+  /// What has raised the exposure that a session's reports show.
+  struct Cause {
+    OrderId order_id{};
+    Sequence send_sequence{};  // Was committed before the request was sent.
+    bool is_buy = false;
+    /// It may have needed no new reservation, so that it is valid above a lowered limit too.
+    bool may_reuse_reservation = false;
+  };
+
+  /// Call after each increase.
+  void check_exposure(const AccountState& account, const Cause& cause) {
+    if (account.get_exposure().gross > account.replay.get_latest_limit() &&
+        account.shard.has_stream()) {
+      add_excess(account, cause);
     }
   }
 
@@ -39,7 +49,8 @@ class ExposureCheck {
 
   void on_balance_answer(Sequence sequence) {
     for (Excess& excess : excesses_) {
-      excess.max_sequence = std::min(excess.max_sequence, std::max(sequence, excess.send_sequence));
+      excess.max_sequence =
+          std::min(excess.max_sequence, std::max(sequence, excess.cause.send_sequence));
     }
   }
 
@@ -55,15 +66,15 @@ class ExposureCheck {
  private:
   struct Excess {
     Money exposure;
-    Sequence send_sequence{};
-    OrderId order_id{};
+    Money net_exposure;  // Of the cause's side.
+    Cause cause;
     OrderId last_approved_id{};                 // Of the orders that `exposure` includes.
     Sequence max_sequence = kMaxSequence;       // No later event can have funded those orders.
     std::vector<OrderId> sell_replacement_ids;  // Approved before, but acked after.
   };
 
   void credit_sell_replacement(const TradeReport& report);
-  void add_excess(const AccountState& account, OrderId order_id, Sequence send_sequence);
+  void add_excess(const AccountState& account, const Cause& cause);
   /// Returns false if the result depends on events that have yet to arrive.
   [[nodiscard]] bool resolve_excess(const AccountState& account, const Excess& excess) const;
 

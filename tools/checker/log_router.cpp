@@ -55,6 +55,9 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
       return EngineRecord{EngineRecordType::kFence, engine_id,
                           fence.is_kill ? kNoGateway : gateway_id, fence.account_id, fence.epoch};
     }
+    case MessageType::kFirmControl:
+      rules.on_firm_control(load_value<FirmControl>(message));
+      return std::nullopt;
     case MessageType::kEngineCommand: {
       const StreamEvent event = load_value<EngineCommand>(message).event;
       rules.on_command(event);

@@ -27,6 +27,13 @@ std::optional<Money> compute_required_amount(OrderTable& orders, const Order& or
          compute_notional(original->price, kept_quantity);
 }
 
+/// Returns `order` itself unless it replaces an order that is known.
+const Order& get_replaced_order(OrderTable& orders, const Order& order) {
+  const Order* const original =
+      order.original_id == OrderId{} ? nullptr : orders.find_order(order.original_id);
+  return original == nullptr ? order : *original;
+}
+
 /// Returns the index of the oldest request that may yet change the exposure.
 RequestIndex find_oldest_pending_request(OrderTable& orders) {
   RequestIndex oldest_index = UINT32_MAX;
@@ -64,10 +71,12 @@ void RefusalCheck::on_balance_reject(AccountState& account, const Order& order, 
                        .request_index = order.request_index,
                        .sequence = sequence,
                        .exposure = account.get_exposure() - sum_later_cancels(order.request_index),
-                       .required_amount = *required_amount});
+                       .required_amount = *required_amount,
+                       .is_buy = is_buy(get_replaced_order(account.orders, order).side)});
 }
 
-void RefusalCheck::on_cancel(AccountState& account, RequestIndex cause_index, Money amount) {
+void RefusalCheck::on_cancel(AccountState& account, RequestIndex cause_index,
+                             const Exposure& amount) {
   on_exposure_change(cause_index, amount);
   if (cancels_.size() >= cancel_prune_size_) {
     const RequestIndex oldest_pending_index = find_oldest_pending_request(account.orders);
@@ -80,10 +89,10 @@ void RefusalCheck::on_cancel(AccountState& account, RequestIndex cause_index, Mo
   cancels_.push_back({cause_index, amount});
 }
 
-Money RefusalCheck::sum_later_cancels(RequestIndex request_index) const {
-  Money sum;
+Exposure RefusalCheck::sum_later_cancels(RequestIndex request_index) const {
+  Exposure sum;
   for (const Cancel& cancel : cancels_) {
-    sum += cancel.request_index > request_index ? cancel.exposure_change : Money{};
+    sum += cancel.request_index > request_index ? cancel.exposure_change : Exposure{};
   }
   return sum;
 }
@@ -126,12 +135,17 @@ Money RefusalCheck::compute_available_amount(const AccountState& account,
                        replay.get_withdrawn_amount(refusal.sequence));
   const Money uncommitted_withdrawals =
       clamp_to_balance(requested_withdrawals_ - replay.get_withdrawn_amount(kMaxSequence));
-  return replay.get_highest_limit(refusal.sequence, refusal.sequence) - refusal.exposure -
+  const Exposure available =
+      replay.get_highest_limit(refusal.sequence, refusal.sequence) - refusal.exposure;
+  return available.get_amount(replay.has_net_mode(refusal.sequence, refusal.sequence),
+                              refusal.is_buy) -
          concurrent_withdrawals - uncommitted_withdrawals;
 }
 
 void RefusalCheck::check_refusal(const AccountState& account, const Refusal& refusal) const {
-  if (!is_replayed(account, refusal.sequence)) {
+  if (!is_replayed(account, refusal.sequence) ||
+      (!account.has_all_executions &&
+       account.replay.has_net_mode(refusal.sequence, refusal.sequence))) {
     account.skip_check();
     return;
   }

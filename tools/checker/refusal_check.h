@@ -17,14 +17,14 @@ class RefusalCheck {
   void on_balance_reject(AccountState& account, const Order& order, Sequence sequence);
 
   /// The request `cause_index` has changed the account's exposure by `amount`.
-  void on_exposure_change(RequestIndex cause_index, Money amount) {
+  void on_exposure_change(RequestIndex cause_index, const Exposure& amount) {
     for (Refusal& refusal : get_later_refusals(cause_index)) {
       refusal.exposure += amount;
     }
   }
 
   /// Like on_exposure_change, for a reduction, which may have overtaken a request that is held.
-  void on_cancel(AccountState& account, RequestIndex cause_index, Money amount);
+  void on_cancel(AccountState& account, RequestIndex cause_index, const Exposure& amount);
 
   /// The outcome of request `request_index` will never be known, so later rejects are not checked.
   void on_request_in_doubt(const AccountState& account, RequestIndex request_index);
@@ -41,13 +41,14 @@ class RefusalCheck {
     RequestIndex request_index = 0;
     Sequence sequence{};
     Sequence last_concurrent_sequence = kMaxSequence;  // Later withdrawals are not concurrent.
-    Money exposure;
+    Exposure exposure;
     Money required_amount;
+    bool is_buy = false;
   };
 
   struct Cancel {
     RequestIndex request_index = 0;
-    Money exposure_change;
+    Exposure exposure_change;
   };
 
   [[nodiscard]] std::span<Refusal> get_later_refusals(RequestIndex request_index) {
@@ -58,7 +59,7 @@ class RefusalCheck {
     return {first, refusals_.end()};
   }
 
-  [[nodiscard]] Money sum_later_cancels(RequestIndex request_index) const;
+  [[nodiscard]] Exposure sum_later_cancels(RequestIndex request_index) const;
   [[nodiscard]] Money compute_available_amount(const AccountState& account,
                                                const Refusal& refusal) const;
   void check_refusal(const AccountState& account, const Refusal& refusal) const;

@@ -188,6 +188,8 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     state_.day_number = event.get_body<MarketState>().day_number;
   } else if (event.type == EventType::kInstrumentChanged) {
     state_.bands.add_band(event.sequence, event.get_body<Instrument>());
+  } else if (event.type == EventType::kFirmChanged) {
+    state_.has_firm_kill |= event.get_body<FirmChange>().firm.is_killed;
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
   } else if (event.type == EventType::kAccountBound) {
