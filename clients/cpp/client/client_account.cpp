@@ -117,12 +117,12 @@ SubmitResult<> ClientAccount::submit_request(const ouch::ModifyOrder& request) {
   return {};
 }
 
-SubmitResult<> ClientAccount::query_balance() {
+SubmitResult<> ClientAccount::query_balance(std::optional<Symbol> symbol) {
   if (!is_ready()) {
     return tl::unexpected{SubmitError::kNotReady};
   }
-  ++pending_balance_query_count_;
-  send_balance_query();
+  pending_query_symbols_.push_back(symbol);
+  send_balance_query(symbol);
   return {};
 }
 
@@ -185,16 +185,16 @@ void ClientAccount::send_pending_reduction(ClientOrder& order, const ClientOrder
   }
 }
 
-void ClientAccount::send_balance_query() {
+void ClientAccount::send_balance_query(std::optional<Symbol> symbol) {
   writer_.append_request(
-      ouch::AccountQuery{.account_index = account_index_, .is_balance_query = true});
+      ouch::AccountQuery{.account_index = account_index_, .is_balance_query = true, .position_symbol = symbol});
 }
 
 void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
   if (state_ == State::kRecovering) {
     finish_recovery(report);
-  } else if (pending_balance_query_count_ > 0) {
-    --pending_balance_query_count_;
+  } else if (!pending_query_symbols_.empty()) {
+    pending_query_symbols_.pop_front();
     if (is_recovered()) {
       epoch_ = report.epoch.value_or(epoch_);  // A reinstatement raises it within a session.
     }
@@ -266,8 +266,8 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
 }
 
 void ClientAccount::apply_report(const ouch::Rejected& report) {
-  if (report.order_id == OrderId{} && pending_balance_query_count_ > 0) {
-    --pending_balance_query_count_;  // A query has no order id.
+  if (report.order_id == OrderId{} && !pending_query_symbols_.empty()) {
+    pending_query_symbols_.pop_front();  // A query has no order id.
   }
   if (is_resolved(report.order_id)) {
     return;  // A replace whose original order closed first already has its outcome.

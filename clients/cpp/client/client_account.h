@@ -1,7 +1,9 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -30,7 +32,7 @@ class alignas(64) ClientAccount {
   SubmitResult<OrderId> submit_request(ouch::MassCancel request, bool is_takeover_pending);
   SubmitResult<> submit_request(const ouch::CancelOrder& request);
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
-  SubmitResult<> query_balance();
+  SubmitResult<> query_balance(std::optional<Symbol> symbol);
 
   /// Precedes on_session_start. Without a `grant`, another client has taken the account.
   void apply_grant(const std::optional<soup::Grant>& grant, bool has_cancel_on_disconnect);
@@ -76,7 +78,7 @@ class alignas(64) ClientAccount {
   /// executions twice, or be taken for the answer to a later balance query. Nor may a request
   /// be resent into a later trading day, or in an order that changes its outcome.
   [[nodiscard]] bool is_resumable() const {
-    return pending_balance_query_count_ == 0 &&
+    return pending_query_symbols_.empty() &&
            (is_unfenced() ? !grant_
                           : is_recovered() && !orders_.has_previous_day_entries() &&
                                 !orders_.has_order_dependent_requests());
@@ -134,7 +136,7 @@ class alignas(64) ClientAccount {
   [[nodiscard]] bool matches_deferred_cancel(const ClientOrder& order) const;
   /// Lets explicit ids restart at `first_order_id`.
   void restart_order_ids(OrderId first_order_id);
-  void send_balance_query();
+  void send_balance_query(std::optional<Symbol> symbol);
   void resend_request(const ClientOrder& order);
   void set_ready(RecoveryOutcome outcome);
 
@@ -178,7 +180,7 @@ class alignas(64) ClientAccount {
   bool is_id_restart_due_ = false;                 // Waits for the previous day's orders to close.
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
-  std::size_t pending_balance_query_count_ = 0;
+  std::list<std::optional<Symbol>> pending_query_symbols_;  // One for each balance query.
   std::optional<soup::Grant> grant_;  // Of the newest session.
   Epoch grant_epoch_{};               // Of the newest session that had a grant.
   Epoch epoch_{};                     // The newest known to cover the table's orders; 0 if unknown.

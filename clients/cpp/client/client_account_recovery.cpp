@@ -192,8 +192,8 @@ void ClientAccount::set_ready(RecoveryOutcome outcome) {
   if (is_recovered()) {
     erase_deferred_mass_cancels();
   }
-  for (std::size_t index = 0; index < pending_balance_query_count_; ++index) {
-    send_balance_query();
+  for (const std::optional<Symbol>& symbol : pending_query_symbols_) {
+    send_balance_query(symbol);
   }
   listener_.invoke_callback<&ClientListener::on_account_ready>(account_index_, outcome);
 }

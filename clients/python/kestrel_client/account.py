@@ -1,5 +1,6 @@
 """One account of a session: its requests, execution cursor and recovery."""
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
@@ -53,7 +54,7 @@ class Account:
         # From the start, or from a grant that follows another client, until a fenced recovery.
         self._may_have_foreign_orders = True
         self._has_failed_mass_cancel = False  # Submitted since another login took the account.
-        self._pending_balance_query_count = 0
+        self._pending_query_symbols: deque[str | None] = deque()  # One for each balance query.
         self._min_order_id = 1  # Lower than the next only before a day's first request.
         self._grant_epoch = 0  # Of the newest session that had a grant.
         self._epoch = 0  # The newest known to cover the table's orders; 0 if unknown.
@@ -63,8 +64,8 @@ class Account:
     def is_resumable(self) -> bool:
         """A resume resends requests. A query has no id; a resend must keep its outcome."""
         if self.is_unfenced:
-            return not self.has_grant and self._pending_balance_query_count == 0
-        return (self.is_ready and self._pending_balance_query_count == 0
+            return not self.has_grant and not self._pending_query_symbols
+        return (self.is_ready and not self._pending_query_symbols
                 and not any(order.may_precede_open for order in self._table.orders.values())
                 and not self._table.has_order_dependent_requests())
 
@@ -143,10 +144,11 @@ class Account:
                     self._send_pending_reduction(order_id, order, order)
         return request_id
 
-    def query_balance(self) -> None:
+    def query_balance(self, symbol: str | None = None) -> None:
         self._require_ready()
-        self._send_request(AccountQuery(is_balance_query=True, account_index=self._index))
-        self._pending_balance_query_count += 1
+        self._send_request(
+            AccountQuery(is_balance_query=True, position_symbol=symbol, account_index=self._index))
+        self._pending_query_symbols.append(symbol)
 
     def on_events_processed(self) -> None:
         """The application has seen every event so far."""
@@ -289,9 +291,9 @@ class Account:
     def _apply_report(self, report: Report) -> None:
         is_query_reject = isinstance(report, Rejected) and report.order_id == 0
         if isinstance(report, AccountQueryResponse) or is_query_reject:
-            if self._pending_balance_query_count == 0:
+            if not self._pending_query_symbols:
                 return
-            self._pending_balance_query_count -= 1
+            self._pending_query_symbols.popleft()
             if isinstance(report, AccountQueryResponse) and report.epoch and not self.is_unfenced:
                 self._epoch = report.epoch  # A reinstatement raises it within a session.
         elif isinstance(report, Executed):
@@ -390,7 +392,7 @@ class Account:
         self.is_unfenced = outcome is RecoveryOutcome.NOT_FENCED
         if not self.is_unfenced:
             self._deferred_mass_cancels.clear()
-        query_count, self._pending_balance_query_count = self._pending_balance_query_count, 0
-        for _ in range(query_count):
-            self.query_balance()
+        symbols, self._pending_query_symbols = self._pending_query_symbols, deque()
+        for symbol in symbols:
+            self.query_balance(symbol)
         self._emit_event(AccountReady(self._index, outcome))

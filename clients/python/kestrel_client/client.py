@@ -100,9 +100,9 @@ class Client:
             self._session.is_takeover_pending)
 
     @defer_signals()
-    def query_balance(self, account_index: int = 0) -> None:
-        """Request an AccountQueryResponse event with the account's amounts."""
-        self._get_writable_account(account_index).query_balance()
+    def query_balance(self, account_index: int = 0, symbol: str | None = None) -> None:
+        """Request an AccountQueryResponse with the amounts, and the position in any `symbol`."""
+        self._get_writable_account(account_index).query_balance(symbol)
 
     @contextlib.contextmanager
     def batch_requests(self) -> Iterator[None]:

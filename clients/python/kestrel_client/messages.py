@@ -123,6 +123,7 @@ class AccountQuery(Request):
     is_restated: bool = False
     execution_cursor: ExecutionCursor | None = None
     is_balance_query: bool = False
+    position_symbol: str | None = None  # Requests the day's position in it.
 
 
 @dataclass(frozen=True)
@@ -255,3 +256,7 @@ class AccountQueryResponse(Report):
     trading_day: int = 0
     has_cancel_on_disconnect: bool = False
     account_epoch: int = 0  # With `execution_cursor`: this session's, or a kill's.
+    buy_exposure: int | None = None  # Both are present in net mode.
+    sell_exposure: int | None = None
+    bought_quantity: int | None = None  # Both answer `position_symbol`.
+    sold_quantity: int | None = None

@@ -37,8 +37,13 @@ _OPTIONS = {
     "has_cancel_on_disconnect": _Option(112, 0, bool),
     "order_symbol": _Option(120, 8, str),
     "account_epoch": _Option(123, 8, int),
+    "buy_exposure": _Option(140, 8, int),
+    "sell_exposure": _Option(141, 8, int),
+    "position_symbol": _Option(142, 8, str),
+    "bought_quantity": _Option(143, 8, int),
+    "sold_quantity": _Option(144, 8, int),
 }
-_SIGNED_FIELDS = {"balance", "reserved", "filled"}
+_SIGNED_FIELDS = {"balance", "reserved", "filled", "buy_exposure", "sell_exposure"}
 _REQUEST_CLASSES = {subclass.TYPE: subclass for subclass in Request.__subclasses__()}
 _REPORT_CLASSES = {subclass.TYPE: subclass for subclass in Report.__subclasses__()}
 _OPTION_NAMES = {(message_class, option.tag): name

@@ -3,6 +3,8 @@
 const KILL_SWITCH_DELAY_MS = 500;
 const AMOUNT_FIELD = {name: "amount", label: "Amount", placeholder: "Such as 2500.50"};
 const SYMBOL_FIELD = {name: "symbol", label: "Symbol"};
+const OPTIONAL_FLAG = {choices: ["true"], placeholder: "false", isOptional: true};
+const OPTIONAL_QUANTITY = {placeholder: "Unlimited", isInteger: true, isOptional: true};
 const LIMIT_FIELDS = [
   {name: "max_order_notional", label: "Order notional"},
   {name: "max_order_quantity", label: "Order quantity", isInteger: true},
@@ -33,6 +35,31 @@ const ACCOUNT_ACTIONS = {
     description: "Lowers the balance, if the amount is available.",
     fields: [AMOUNT_FIELD],
   },
+  "set-balance": {
+    title: "Set the balance of",
+    description: "Below its use, open orders stay, and only orders that add no exposure pass.",
+    fields: [AMOUNT_FIELD, {name: "next_day", label: "From the next day", ...OPTIONAL_FLAG}],
+  },
+  "set-mode": {
+    title: "Set the mode of",
+    description: "Gross counts buys and sells. Net counts each side less the other side's fills.",
+    fields: [{name: "mode", label: "Mode", choices: ["gross", "net"]}],
+  },
+  "set-position-limit": {
+    title: "Limit the positions of",
+    description: "Bounds the day's position plus open orders. Open orders stay.",
+    fields: [
+      {...SYMBOL_FIELD, placeholder: "Each symbol", isOptional: true},
+      {name: "max_long", label: "Shares long", ...OPTIONAL_QUANTITY},
+      {name: "max_short", label: "Shares short", ...OPTIONAL_QUANTITY},
+      {name: "remove", label: "Remove the limit", ...OPTIONAL_FLAG},
+    ],
+  },
+  "set-firm": {
+    title: "Change the firm of",
+    description: "The accounts that share a login with it move too.",
+    fields: [{name: "firm", label: "Firm"}],
+  },
   "set-limits": {
     title: "Change the limits of",
     description: "0 disables a limit. Open orders stay.",
@@ -57,7 +84,11 @@ const OWNER_STATES = {
   unresponsive: ["gateway unresponsive", "warning"],
 };
 
-function renderLimits({limits, restricted_symbols: symbols}) {
+function formatPositionLimit({symbol, max_long: maxLong, max_short: maxShort}) {
+  return `${symbol ?? "each"}: ${formatCount(maxLong)} long, ${formatCount(maxShort)} short`;
+}
+
+function renderLimits({limits, restricted_symbols: symbols, position_limits: positionLimits}) {
   const formatLimit = (value, formatValue) => Number(value) ? formatValue(value) : "none";
   renderInto("account-limits", makeTable(["", ">"], [
     ["Order notional", formatLimit(limits.max_order_notional, formatAmount)],
@@ -66,6 +97,7 @@ function renderLimits({limits, restricted_symbols: symbols}) {
     ["Messages per second", formatLimit(limits.max_messages_per_second, formatCount)],
     ["Self-trade prevention", limits.self_trade_prevention.replace("_", " ")],
     ["Restricted symbols", makeText(symbols.join(", ") || "none", "wrap")],
+    ["Positions", makeText(positionLimits.map(formatPositionLimit).join("; ") || "none", "wrap")],
   ]));
 }
 
@@ -85,7 +117,9 @@ function showAccountActions(names) {
 function renderAccount(account) {
   const {owner} = account;
   getElement("account").classList.remove("unknown");
-  renderInto("account-state", makeKillBadge(account) ?? makeBadge(...OWNER_STATES[owner.state]));
+  const firmBadge = account.firm_state === "active" ? null : makeBadge(`firm ${account.firm_state}`, "error");
+  renderInto("account-state",
+    makeKillBadge(account) ?? firmBadge ?? makeBadge(...OWNER_STATES[owner.state]));
   showAccountActions(Object.keys(ACCOUNT_ACTIONS).filter(
     (name) => name !== (account.killed ? "kill" : "reinstate")));
   renderInto("account-totals",
@@ -94,13 +128,28 @@ function renderAccount(account) {
     makeTile("Reserved", formatAmount(account.reserved),
       account.reserved === null ? "an engine is not answering" : "by open orders", "warning"),
     makeTile("Available", formatAmount(account.available), "for orders and withdrawals"));
+  const netRows = [
+    ["Buy exposure", formatAmount(account.buy_exposure)],
+    ["Sell exposure", formatAmount(account.sell_exposure)],
+  ];
   renderInto("account-exposure", makeExposureBar(account), makeTable(["", ">"], [
+    ["Mode", account.mode],
+    ...(account.mode === "net" ? netRows : []),
+    ...(account.next_balance === null ? [] : [["Next day's balance", formatAmount(account.next_balance)]]),
+    ["Firm", account.firm],
     ["Gateway", owner.gateway],
     ["Open orders", formatCount(account.open_order_count)],
     ["Epoch", account.epoch],
     ["As of sequence", account.sequence],
   ]));
   renderLimits(account);
+}
+
+function renderPositions({positions}) {
+  const rows = positions.map(({symbol, position, bought, sold}) =>
+    [symbol, ...[position, bought, sold].map(formatCount)]);
+  renderInto("account-positions",
+    makeTable(["Symbol", ">Position", ">Bought", ">Sold"], rows, "No trades today"));
 }
 
 function formatEventDetails({type, details}) {
@@ -163,6 +212,12 @@ const makeAccountPolls = (accountId) => [
     fetchData: () => fetchQuery("account/show", {account_id: accountId}),
     renderData: renderAccount,
     renderUnknownId: renderUnknownAccount,
+  },
+  {
+    intervalMs: 10_000,  // It reads all of the day's trades.
+    elementIds: ["account-positions"],
+    fetchData: () => fetchQuery("account/positions", {account_id: accountId}),
+    renderData: renderPositions,
   },
   {
     intervalMs: 2000,

@@ -17,6 +17,8 @@ const MAX_ISSUE_TIME_READING_COUNT = 3;
 const SETTING_PATHS = new Set([
   "account/reinstate", "account/set-limits", "account/restrict", "account/unrestrict", "login/update",
   "instrument/halt", "instrument/resume", "instrument/set-bands", "day/end", "day/start",
+  "account/set-balance", "account/set-mode", "account/set-position-limit", "account/set-firm",
+  "instrument/set-limits", "firm/set-limit", "firm/set-warning", "firm/suspend", "firm/reinstate",
 ]);
 
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));

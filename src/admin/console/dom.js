@@ -76,9 +76,13 @@ function makeTable(headings, rows, emptyText) {
     labels.some(Boolean) ? makeRow("th", labels) : [], rows.map((cells) => makeRow("td", cells)));
 }
 
-function makeExposureBar({balance, filled, reserved}) {
+function makeExposureBar({balance, filled, reserved, mode, available}) {
   const makeSegment = (amount, className) => makeElement("span",
-    {class: className, style: `width: ${100 * Number(amount ?? 0) / (Number(balance) || 1)}%`});
+    {class: className, style: `width: ${100 * Math.min(1, Number(amount ?? 0) / (Number(balance) || 1))}%`});
+  if (mode === "net") {
+    return makeElement("div", {class: "bar", title: "Net exposure"},
+      makeSegment(available === null ? 0 : balance - available, "warning"));
+  }
   return makeElement("div", {class: "bar", title: "Filled, then reserved"},
     makeSegment(filled, "info"), makeSegment(reserved, "warning"));
 }

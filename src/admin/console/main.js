@@ -99,6 +99,8 @@ function showPage() {
     selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)]);
   } else if (fragment.has("market")) {
     selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS]);
+  } else if (fragment.has("firms")) {
+    selectPage("firms-page", [...COMMON_POLLS, ...FIRM_POLLS]);
   } else {
     selectPage("overview", [...COMMON_POLLS, ...OVERVIEW_POLLS]);
   }

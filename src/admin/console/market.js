@@ -18,7 +18,7 @@ function renderDayControl({day_number: dayNumber, phase}) {
 const makePhaseBadge = () =>
   marketPhase === "open" ? makeBadge("trading", "ok") : makeBadge(marketPhase ?? NO_VALUE, "muted");
 
-function makeInstrumentRow({symbol, halted, engine}, prices) {
+function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
   const haltAction = halted
     ? {path: "instrument/resume", title: `Resume ${symbol}`, description: "Orders are accepted again."}
     : {path: "instrument/halt", title: `Halt ${symbol}`, description: "New orders are rejected."};
@@ -28,6 +28,13 @@ function makeInstrumentRow({symbol, halted, engine}, prices) {
     description: "Nothing trades outside the band.",
     fields: [{name: "lower_band", label: "Lowest price"}, {name: "upper_band", label: "Highest price"}],
   };
+  const limitAction = {
+    path: "instrument/set-limits",
+    title: `Change the order limits of ${symbol}`,
+    description: `They are now ${limits.max_order_quantity} shares and ` +
+      `${formatAmount(limits.max_order_notional)}; 0 disables one.`,
+    fields: LIMIT_FIELDS.slice(0, 2),
+  };
   return [
     symbol,
     halted ? makeBadge("halted", "error") : makePhaseBadge(),
@@ -35,7 +42,8 @@ function makeInstrumentRow({symbol, halted, engine}, prices) {
     ...prices,
     makeText([
       makeActionButton(halted ? "Resume" : "Halt", {...haltAction, values: {symbol}}), " ",
-      makeActionButton("Band", {...bandAction, values: {symbol}}),
+      makeActionButton("Band", {...bandAction, values: {symbol}}), " ",
+      makeActionButton("Limits", {...limitAction, values: {symbol}}),
     ]),
   ];
 }

@@ -170,7 +170,8 @@ function renderTopAccounts({accounts, account_count: accountCount}) {
   const rows = accounts.map((account, index) => [
     makeAccountLink(account.account_id),
     makeKillBadge(account) ?? makeExposureBar(account),
-    account.used_percent === null ? "unknown" : `${account.used_percent}%`,
+    account.used_percent === null ? "unknown" :
+      makeText(`${account.used_percent}%`, account.warning ? "error" : ""),
     makeText(filled[index], "info"),
     makeText(reserved[index], "warning"),
     balances[index],

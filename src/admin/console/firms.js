@@ -1,0 +1,74 @@
+// The firms page and its actions.
+
+const MAX_FIRM_ROWS = 200;
+const FIRM_STATE_CLASSES = {active: "ok", suspended: "warning", killed: "error"};
+
+// The keys are endpoint names.
+const FIRM_ACTIONS = {
+  "set-limit": {
+    label: "Limit",
+    title: "Set the limit of",
+    description: "Caps the credit of all its accounts. 0 disables it.",
+    fields: [{name: "limit", label: "Limit"}],
+  },
+  "set-warning": {
+    label: "Warning",
+    title: "Set the warning threshold of",
+    description: "A share of each account's balance, and of the firm's limit.",
+    fields: [{name: "percent", label: "Percent", isInteger: true}],
+  },
+  "suspend": {label: "Suspend", title: "Suspend", description: "New orders are rejected. Open ones stay."},
+  "kill": {
+    label: "Kill",
+    title: "Kill",
+    description: "Every engine cancels the orders of all its accounts, and rejects new ones.",
+  },
+  "reinstate": {label: "Reinstate", title: "Reinstate", description: "Its accounts can trade again."},
+};
+
+function makeFirmButtons({name, state}) {
+  const hiddenName = state === "active" ? "reinstate" : "suspend";
+  return makeText(Object.entries(FIRM_ACTIONS).filter(([path]) => path !== hiddenName).flatMap(
+    ([path, {label, title, ...action}]) => [" ", makeActionButton(label,
+      {...action, path: `firm/${path}`, title: `${title} firm ${name}`, values: {name}})]), "wrap");
+}
+
+function makeFirmWarning({warning, warning_percent: percent, account_warning_count: accountCount}) {
+  const text = warning ? "firm" : `${formatCount(accountCount)} accounts`;
+  return warning || accountCount > 0 ? makeBadge(`${text} at ${percent}%`, "warning") : "";
+}
+
+// Firms that are blocked or have a warning come first.
+function renderFirms({firms}) {
+  const getRank = (firm) => 2 * (firm.state !== "active") + (firm.warning || firm.account_warning_count > 0);
+  const shown = firms.toSorted((left, right) => getRank(right) - getRank(left)).slice(0, MAX_FIRM_ROWS);
+  renderInto("firm-count", makeText(`${shown.length} of ${formatCount(firms.length)}`));
+  const rows = shown.map((firm) => [
+    firm.name,
+    makeBadge(firm.state, FIRM_STATE_CLASSES[firm.state]),
+    makeFirmWarning(firm),
+    formatCount(firm.account_count),
+    ...[firm.used, firm.credit, firm.limit].map(formatAmount),
+    makeFirmButtons(firm),
+  ]);
+  renderInto("firms",
+    makeTable(["Firm", "State", "Warning", ">Accounts", ">Used", ">Credit", ">Limit", ">"], rows));
+}
+
+getElement("create-firm").onclick = () => confirmAction({
+  path: "firm/create",
+  title: "Create a firm",
+  description: "Accounts join it on their own pages.",
+  fields: [{name: "name", label: "Name"}, {name: "limit", label: "Limit", placeholder: "None", isOptional: true}],
+});
+
+getElement("move-credit").onclick = () => confirmAction({
+  path: "firm/move-credit",
+  title: "Move credit",
+  description: "Withdraws an available amount, and deposits it into another account of the same firm.",
+  fields: [{name: "account_id", label: "From account"}, {name: "to_account_id", label: "To account"}, AMOUNT_FIELD],
+});
+
+const FIRM_POLLS = [
+  {intervalMs: 3000, elementIds: ["firms"], fetchData: () => fetchQuery("firm/list"), renderData: renderFirms},
+];
