@@ -186,8 +186,8 @@ void ClientAccount::send_pending_reduction(ClientOrder& order, const ClientOrder
 }
 
 void ClientAccount::send_balance_query(std::optional<Symbol> symbol) {
-  writer_.append_request(
-      ouch::AccountQuery{.account_index = account_index_, .is_balance_query = true, .position_symbol = symbol});
+  writer_.append_request(ouch::AccountQuery{
+      .account_index = account_index_, .is_balance_query = true, .position_symbol = symbol});
 }
 
 void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {

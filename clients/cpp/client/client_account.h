@@ -181,10 +181,10 @@ class alignas(64) ClientAccount {
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::list<std::optional<Symbol>> pending_query_symbols_;  // One for each balance query.
-  std::optional<soup::Grant> grant_;  // Of the newest session.
-  Epoch grant_epoch_{};               // Of the newest session that had a grant.
-  Epoch epoch_{};                     // The newest known to cover the table's orders; 0 if unknown.
-  std::uint32_t trading_day_ = 0;     // Of the table's orders; 0 if unknown.
+  std::optional<soup::Grant> grant_;                        // Of the newest session.
+  Epoch grant_epoch_{};            // Of the newest session that had a grant.
+  Epoch epoch_{};                  // The newest known to cover the table's orders; 0 if unknown.
+  std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
   bool is_moved_ = false;
   /// From the start, or from a grant that follows another client, until a fenced recovery.
   bool may_have_foreign_orders_ = true;

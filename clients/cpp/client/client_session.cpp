@@ -71,7 +71,8 @@ SubmitResult<OrderId> ClientSession::cancel_orders(const ouch::MassCancel& reque
   return submit_request(request, is_takeover_pending_);
 }
 
-SubmitResult<> ClientSession::query_balance(std::uint8_t account_index, std::optional<Symbol> symbol) {
+SubmitResult<> ClientSession::query_balance(std::uint8_t account_index,
+                                            std::optional<Symbol> symbol) {
   return check_submit(account_index).and_then([&] {
     return accounts_[account_index].query_balance(symbol);
   });

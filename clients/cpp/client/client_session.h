@@ -57,7 +57,8 @@ class ClientSession {
   /// cancels, uses no id and returns OrderId{0}.
   [[nodiscard]] SubmitResult<OrderId> cancel_orders(const ouch::MassCancel& request);
   /// With a `symbol`, the answer also has the day's position in it.
-  [[nodiscard]] SubmitResult<> query_balance(std::uint8_t account_index = 0, std::optional<Symbol> symbol = {});
+  [[nodiscard]] SubmitResult<> query_balance(std::uint8_t account_index = 0,
+                                             std::optional<Symbol> symbol = {});
 
   /// Sends `request` once, without tracking it: for a request that cannot open an order, such as a
   /// recorded replace whose original has closed.

@@ -398,7 +398,8 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
     is_valid = has_valid_end(line) && !is_changed_line(file.first, line);
     if (is_valid && (line.find(required_text) != std::string_view::npos ||
                      line.find(kAccountRangesKey) != std::string_view::npos ||
-                     line.find("\"account_ids\":") != std::string_view::npos || line.find("\"to_account_id\":") != std::string_view::npos)) {
+                     line.find("\"account_ids\":") != std::string_view::npos ||
+                     line.find("\"to_account_id\":") != std::string_view::npos)) {
       Json record = Json::parse(line, nullptr, false);
       is_valid = record.is_object() && record["version"] <= kFormatVersion;
       if (is_valid && matches_filter(record, filter) &&

@@ -386,14 +386,16 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_balance_query) {
     add_balance(account, response);
   }
-  const Instrument* const instrument = request.position_symbol ? context_.reference_data.find_instrument(*request.position_symbol) : nullptr;
+  const Instrument* const instrument =
+      request.position_symbol ? context_.reference_data.find_instrument(*request.position_symbol)
+                              : nullptr;
   if (instrument != nullptr) {
     add_position(account, instrument->id, response);
   }
   if (request.position_symbol && instrument == nullptr) {
     reject_query(account, RejectReason::kUnknownSymbol);
   } else if (account.get_state() == AccountState::kMoved && queue.is_day_output_due() &&
-      !request.is_balance_query && !request.position_symbol) {
+             !request.is_balance_query && !request.position_symbol) {
     reject_query(account, RejectReason::kStaleEpoch);  // An answer would pass for an end marker.
   } else {
     queue.client->on_query_answer(response);
