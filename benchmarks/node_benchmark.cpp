@@ -13,14 +13,14 @@ constexpr std::size_t kRequestsPerStep = 600;
 constexpr NodeId kGateway = make_gateway_node(GatewayId{0});
 
 struct Recording {
-  Recording() {
+  explicit Recording(const RecordedLoadConfig& config = {}) : load{config} {
     load.send_requests(kRequestCount, kRequestsPerStep);
     warmup_end_time = load.get_time();
     warmup_gateway_request_count = load.get_gateway_request_count();
     load.send_requests(kRequestCount, kRequestsPerStep);
   }
 
-  RecordedLoad load{{}};
+  RecordedLoad load;
   MonotonicTime warmup_end_time;
   std::size_t warmup_gateway_request_count = 0;
 };
@@ -42,8 +42,8 @@ benchmark::Counter make_time_counter(std::size_t item_count) {
 }
 
 /// A request's time includes its responses and reports, and the whole cluster's trade stream.
-void replay_gateway(benchmark::State& state) {
-  auto& [load, warmup_end_time, warmup_request_count] = get_recording();
+void time_gateway(benchmark::State& state, Recording& recording) {
+  auto& [load, warmup_end_time, warmup_request_count] = recording;
   for ([[maybe_unused]] auto iteration : state) {
     NodeReplay replay = load.start_replay(kGateway);
     replay.run_until(warmup_end_time);
@@ -53,6 +53,44 @@ void replay_gateway(benchmark::State& state) {
   }
   state.counters["per_request"] =
       make_time_counter(load.get_gateway_request_count() - warmup_request_count);
+}
+
+void replay_gateway(benchmark::State& state) { time_gateway(state, get_recording()); }
+
+void replay_gateway_with(benchmark::State& state, void (*change_genesis)(Genesis&)) {
+  Recording recording{{.change_genesis = change_genesis}};
+  time_gateway(state, recording);
+}
+
+// Each gives every account or instrument a setting that refuses no order.
+
+void set_net_mode(Genesis& genesis) {
+  for (GenesisAccount& account : genesis.accounts) {
+    account.limits.exposure_mode = ExposureMode::kNet;
+  }
+}
+
+void add_reference_event(Genesis& genesis, EventType type, const auto& body) {
+  genesis.reference_events.push_back(
+      {.type = to_underlying(type), .body = make_event(type, kNoAccount, body).body});
+}
+
+void set_position_limits(Genesis& genesis) {
+  for (const GenesisAccount& account : genesis.accounts) {
+    add_reference_event(
+        genesis, EventType::kPositionLimitSet,
+        PositionLimit{
+            .account_id = account.id, .max_long = kMaxQuantity, .max_short = kMaxQuantity});
+  }
+}
+
+void set_instrument_limits(Genesis& genesis) {
+  for (const Instrument& instrument : genesis.instruments) {
+    add_reference_event(genesis, EventType::kInstrumentLimitsSet,
+                        InstrumentLimits{.instrument_id = instrument.id,
+                                         .max_order_quantity = kMaxQuantity,
+                                         .max_order_notional = kMaxBalance});
+  }
 }
 
 /// An item is what the counter `metric_name` counts.
@@ -85,6 +123,10 @@ void set_options(benchmark::internal::Benchmark* benchmark) {
 }
 
 BENCHMARK(replay_gateway)->Apply(set_options);
+BENCHMARK_CAPTURE(replay_gateway_with, net_mode, set_net_mode)->Apply(set_options);
+BENCHMARK_CAPTURE(replay_gateway_with, position_limits, set_position_limits)->Apply(set_options);
+BENCHMARK_CAPTURE(replay_gateway_with, instrument_limits, set_instrument_limits)
+    ->Apply(set_options);
 BENCHMARK_CAPTURE(replay_node, engine_leader, make_engine_node(EngineId{0}, 0),
                   "engine_requests_total")
     ->Apply(set_options);

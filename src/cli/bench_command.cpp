@@ -139,7 +139,7 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--seed", arguments.seed, "Seed of data and faults; default: random");
   command
       .add_option("--workload", arguments.workload_name,
-                  "standard, hot-account, hot-instrument, cancel-heavy, deep-book, at-limit, "
+                  "standard, hot-account, hot-instrument, cancel-heavy, deep-book, net, at-limit, "
                   "large-books or sweeps")
       ->excludes(trace);
   command

@@ -86,7 +86,8 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
     }
   };
   const std::uint64_t account_id = to_underlying(event.account_id);
-  if (event.type == kAccountKilled || event.type == kAccountReinstated) {
+  if (event.type == kAccountKilled || event.type == kAccountReinstated ||
+      event.type == kBalanceSet || event.type == kExposureModeSet || event.type == kFirmAssigned) {
     add_setting(account_id, 0);
   } else if (event.type == kLimitsChanged) {
     add_changed_fields(account_id, {KeptFields::kMaxOrderNotional, KeptFields::kMaxOrderQuantity,
@@ -103,9 +104,6 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
                 to_underlying(request.instrument_change));
   } else if (event.type == kMarketChanged) {
     add_setting(0, 0);
-  } else if (event.type == kBalanceSet || event.type == kExposureModeSet ||
-             event.type == kFirmAssigned) {
-    add_setting(account_id, 0);
   } else if (event.type == kNextBalanceSet) {
     add_setting(to_underlying(event.get_body<AccountAmount>().account_id), 0);
   } else if (event.type == kPositionLimitSet) {

@@ -524,3 +524,30 @@ def test_focus_stays_at_the_button_that_an_action_replaces(console):
     wait_for_value(read_focused_text, "Reinstate")
     console.confirm_action("#account-logins button")
     wait_for_value(read_focused_text, "Enable")
+
+
+def test_mode_balance_and_positions_of_an_account(cluster, console):
+    session = open_session(cluster, 7)
+    session.enter_order(30)
+    open_session(cluster, 8).execute_order(30, side="S")
+    console.open_account(7)
+    console.wait_for_text("#account-positions", r"SYM000\s+30\s+30\s+0")
+    console.confirm_action("#set-mode", mode="net")
+    console.wait_for_text("#account-exposure", r"Sell exposure\s+-3,000.00")
+    console.confirm_action("#set-balance", amount="2000", next_day="true")
+    console.wait_for_text("#account-exposure", r"Next day's balance\s+2,000.00")
+    console.confirm_action("#set-position-limit", max_short="0")
+    console.wait_for_text("#account-limits", "each: – long, 0 short")
+
+
+def test_firm_shows_its_warning_and_can_be_killed(cluster, console):
+    console.find_element("[href='#firms']").click()
+    console.confirm_action("#create-firm", name="ACME", limit="1000000")
+    RiskDesk(cluster).apply_action("account set-firm 7 ACME")
+    session = open_session(cluster, 7)
+    order_id = session.enter_order(9000)
+    console.wait_for_text("#firms", r"ACME\s+active\s+firm at 80%\s+1\s+900,000.00")
+    console.confirm_action("#firms [data-action*='Kill firm ACME']")
+    session.expect_report(Canceled, order_id=order_id)
+    console.wait_for_text("#firms", r"ACME\s+killed")
+    assert console.find_clipped_elements(400, 800) == []

@@ -27,6 +27,7 @@ Genesis make_genesis(const RecordedLoadConfig& config) {
     genesis.accounts.push_back({AccountId{index}, kMaxBalance});
     genesis.logins.back().account_ids.push_back(AccountId{index});
   }
+  config.change_genesis(genesis);
   return genesis;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "bench/workload.h"
 #include "client/client_session.h"
 #include "replay/node_replay.h"
@@ -14,6 +16,7 @@ struct RecordedLoadConfig {
   std::size_t instrument_count = 600;
   /// Gateway 0 gets one login in this many, and gateway 1 stands in for the other gateways.
   std::size_t gateway_count = 8;
+  std::function<void(Genesis&)> change_genesis = [](Genesis&) {};
 };
 
 /// Runs the standard workload of `kestrel bench` through real clients and a whole cluster, in one

@@ -1,18 +1,20 @@
 #include "bench/workload_shape.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "config/reference_csv.h"
 
 namespace kestrel::bench {
 namespace {
 
-constexpr std::array<WorkloadShape, 8> kShapes{{
+constexpr std::array<WorkloadShape, 9> kShapes{{
     {.name = "standard"},
     {.name = "hot-account", .top_account_share = 1.0 / 3},
     {.name = "hot-instrument", .top_instrument_share = 1.0 / 3},
     {.name = "cancel-heavy", .ioc_share = 0.0125, .replace_share = 0},
     {.name = "deep-book", .orders_per_book = 2'500},
+    {.name = "net", .exposure_mode = ExposureMode::kNet},
     {.name = "at-limit", .stress = {StressKind::kQuotes, 50, 1.0 / 3}},
     {.name = "large-books", .stress = {StressKind::kLargeBooks, 10, 1.0 / 3}},
     {.name = "sweeps", .stress = {StressKind::kSweeps, 16, 0.36}},  // One report for each order.
@@ -20,6 +22,7 @@ constexpr std::array<WorkloadShape, 8> kShapes{{
 
 constexpr double kLimitedTrafficShare = 0.02;
 constexpr double kMaxLimitedTrafficShare = 0.03;
+constexpr double kTypicalNotional = 400.0 * kUnitsPerCurrency;  // Of a generated order.
 constexpr Money kQuotingBalance{10'000'000 * kUnitsPerCurrency};
 constexpr Money kUnreachableBalance{kMaxBalance.units / 10};
 
@@ -97,8 +100,14 @@ std::vector<GenesisAccount> generate_accounts(const WorkloadConfig& config, std:
     } else if (share < kLimitedTrafficShare / 3 && limited_share + share <= kLimitedTrafficShare) {
       limited_share += share;
       balance.units = static_cast<std::int64_t>(share * filled_units * random.draw_fraction());
+      if (config.shape.exposure_mode == ExposureMode::kNet) {
+        // A position is a random walk, so it grows with the square root of the fills.
+        balance.units = static_cast<std::int64_t>(std::sqrt(kTypicalNotional * balance.units));
+      }
     }
-    accounts.push_back({.id = AccountId{index + 1}, .balance = balance});
+    accounts.push_back({.id = AccountId{index + 1},
+                        .balance = balance,
+                        .limits = {.exposure_mode = config.shape.exposure_mode}});
   }
   return accounts;
 }

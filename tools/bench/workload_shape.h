@@ -29,6 +29,7 @@ struct WorkloadShape {
   double top_instrument_share = 0;   // 0 keeps the Zipf share.
   std::size_t orders_per_book = 80;  // Upper bound of the mean over all instruments.
   StressShape stress;
+  ExposureMode exposure_mode = ExposureMode::kGross;  // Of every account.
 };
 
 [[nodiscard]] Result<WorkloadShape> find_workload_shape(std::string_view name);

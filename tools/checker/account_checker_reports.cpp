@@ -71,8 +71,8 @@ void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderStat
   }
   const Exposure change = set_open_quantity(order, state == ouch::OrderState::kLive ? quantity : 0);
   refusal_check_.on_exposure_change(order.request_index, change);
-  exposure_check_.check_exposure(
-      state_, {order.id, order.send_sequence, is_buy(order.side), change.gross <= replaced_value});
+  exposure_check_.check_exposure(state_, {order.id, order.send_sequence, is_buy(order.side),
+                                          change.gross <= replaced_value, order.request_index});
 }
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Accepted& report) {
@@ -166,8 +166,9 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Executed
       refusal_check_.on_exposure_change(order->request_index, change);
     }
     if (change.gross > Money{}) {
-      exposure_check_.check_exposure(state_, {order->id, order->send_sequence, is_buy(order->side),
-                                              order->original_id != OrderId{}});
+      exposure_check_.check_exposure(state_,
+                                     {order->id, order->send_sequence, is_buy(order->side),
+                                      order->original_id != OrderId{}, order->request_index});
     }
   }
 }
@@ -250,6 +251,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Rejected
                          "the balance reject names no stream sequence");
   } else if (is_balance_reject && session_index == view_session_index_) {
     refusal_check_.on_balance_reject(state_, *order, *report.stream_sequence);
+    exposure_check_.on_gateway_sequence(state_, *report.stream_sequence);
   } else if (report.reason == RejectReason::kStaleEpoch ||
              report.reason == RejectReason::kAccountKilled) {
     refusal_check_.on_request_in_doubt(state_, order->request_index);
@@ -269,6 +271,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const BalanceAnswer&
   min_restatement_epoch_ = std::max(min_restatement_epoch_, answer.epoch);
   if (answer.epoch >= view_epoch_) {
     exposure_check_.on_balance_answer(answer.sequence);
+    exposure_check_.on_gateway_sequence(state_, answer.sequence);
   }
   if (answer.reserved == state_.open_value.gross) {
     refusal_check_.on_withdrawals_settled(answer.sequence);

@@ -51,8 +51,12 @@ void ExposureCheck::resolve_excesses(const AccountState& account) {
 void ExposureCheck::add_excess(const AccountState& account, const Cause& cause) {
   constexpr std::size_t kMaxExcessCount = 1024;
   const Exposure exposure = account.get_exposure();
+  Sequence gateway_sequence{};
+  for (const auto& [request_count, sequence] : gateway_sequences_) {
+    gateway_sequence = request_count < cause.request_index ? sequence : gateway_sequence;
+  }
   const Excess excess{exposure.gross - undelivered_improvement_, exposure.net[cause.is_buy], cause,
-                      account.highest_accepted_id};
+                      gateway_sequence, account.highest_accepted_id};
   if (resolve_excess(account, excess)) {
     return;
   }
@@ -73,11 +77,15 @@ bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& ex
     return has_stream_passed;
   }
   const Cause& cause = excess.cause;
+  // A set limit binds from its confirmation, which no history shows, or once the gateway has it.
+  const Sequence first = account.replay.has_set_limit()
+                             ? std::min(cause.send_sequence, excess.gateway_sequence)
+                             : cause.send_sequence;
   // Net exposure never exceeds gross, so it is the measure if either mode may have applied.
-  const bool is_net = account.replay.has_net_mode(cause.send_sequence, excess.max_sequence);
+  const bool is_net = account.replay.has_net_mode(first, excess.max_sequence);
   const Money exposure = is_net ? excess.net_exposure : excess.exposure;
-  const Money limit = account.replay.get_highest_limit(cause.send_sequence, excess.max_sequence)
-                          .get_amount(is_net, cause.is_buy);
+  const Money limit =
+      account.replay.get_highest_limit(first, excess.max_sequence).get_amount(is_net, cause.is_buy);
   if (exposure <= limit) {
     return true;
   }
@@ -91,7 +99,7 @@ bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& ex
                           "{}exposure {} exceeds by {} the highest balance since sequence {}, {} "
                           "(both include the fills of earlier days)",
                           is_net ? "net " : "", format_money(exposure),
-                          format_money(exposure - limit), cause.send_sequence, format_money(limit));
+                          format_money(exposure - limit), first, format_money(limit));
   }
   return has_stream_passed;
 }

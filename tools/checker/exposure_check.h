@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "checker/account_state.h"
@@ -22,6 +23,7 @@ class ExposureCheck {
     bool is_buy = false;
     /// It may have needed no new reservation, so that it is valid above a lowered limit too.
     bool may_reuse_reservation = false;
+    RequestIndex request_index = 0;
   };
 
   /// Call after each increase.
@@ -54,6 +56,15 @@ class ExposureCheck {
     }
   }
 
+  /// A report has shown that the gateway had applied `sequence` before any later request arrived.
+  void on_gateway_sequence(const AccountState& account, Sequence sequence) {
+    constexpr std::size_t kMaxCount = 16;
+    if (gateway_sequences_.size() == kMaxCount) {
+      gateway_sequences_.erase(gateway_sequences_.begin());
+    }
+    gateway_sequences_.emplace_back(account.request_count, sequence);
+  }
+
   void on_order_ids_restarted() { highest_traded_id_ = {}; }
 
   /// Call when the limit has changed.
@@ -68,8 +79,9 @@ class ExposureCheck {
     Money exposure;
     Money net_exposure;  // Of the cause's side.
     Cause cause;
-    OrderId last_approved_id{};                 // Of the orders that `exposure` includes.
-    Sequence max_sequence = kMaxSequence;       // No later event can have funded those orders.
+    Sequence gateway_sequence{};           // The gateway had applied it when the cause arrived.
+    OrderId last_approved_id{};            // Of the orders that `exposure` includes.
+    Sequence max_sequence = kMaxSequence;  // No later event can have funded those orders.
     std::vector<OrderId> sell_replacement_ids;  // Approved before, but acked after.
   };
 
@@ -81,6 +93,7 @@ class ExposureCheck {
   Money undelivered_improvement_;  // On the stream, but not yet at the client.
   OrderId highest_traded_id_{};
   std::vector<Excess> excesses_;
+  std::vector<std::pair<RequestIndex, Sequence>> gateway_sequences_;  // The newest, in order.
 };
 
 }  // namespace kestrel::history

@@ -27,11 +27,11 @@ std::optional<Money> compute_required_amount(OrderTable& orders, const Order& or
          compute_notional(original->price, kept_quantity);
 }
 
-/// Returns `order` itself unless it replaces an order that is known.
-const Order& get_replaced_order(OrderTable& orders, const Order& order) {
+/// A Replace has the side of its original.
+Side get_side(OrderTable& orders, const Order& order) {
   const Order* const original =
       order.original_id == OrderId{} ? nullptr : orders.find_order(order.original_id);
-  return original == nullptr ? order : *original;
+  return original == nullptr ? order.side : original->side;
 }
 
 /// Returns the index of the oldest request that may yet change the exposure.
@@ -72,7 +72,7 @@ void RefusalCheck::on_balance_reject(AccountState& account, const Order& order, 
                        .sequence = sequence,
                        .exposure = account.get_exposure() - sum_later_cancels(order.request_index),
                        .required_amount = *required_amount,
-                       .is_buy = is_buy(get_replaced_order(account.orders, order).side)});
+                       .is_buy = is_buy(get_side(account.orders, order))});
 }
 
 void RefusalCheck::on_cancel(AccountState& account, RequestIndex cause_index,
