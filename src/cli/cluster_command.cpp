@@ -3,6 +3,7 @@
 #include <iostream>
 #include <limits>
 
+#include "cli/migrate_command.h"
 #include "cli/operation_commands.h"
 #include "cli/recovery_commands.h"
 #include "cluster/applied_config.h"
@@ -97,6 +98,7 @@ Result<> run_up(const LocalCluster& cluster, std::span<const std::string> names,
   const auto node_ids = select_nodes(cluster, names);
   KESTREL_RETURN_IF_ERROR(node_ids);
   KESTREL_RETURN_IF_ERROR(check_password_key(cluster.get_deployment()));
+  KESTREL_RETURN_IF_ERROR(migrate_cluster(cluster));
   record_applied_config(cluster);
   KESTREL_RETURN_IF_ERROR(cluster.start_nodes(*node_ids));
   if (timeout > 0s) {

@@ -10,6 +10,7 @@
 #include "cli/command_line.h"
 #include "cli/doctor_command.h"
 #include "cli/journal_command.h"
+#include "cli/migrate_command.h"
 #include "cli/node_command.h"
 #include "cli/verify_command.h"
 
@@ -34,6 +35,7 @@ int run_command(int argc, char** argv) {
   kestrel::add_verify_command(app);
   kestrel::add_admin_commands(app);
   kestrel::add_journal_command(app);
+  kestrel::add_migrate_command(app);
   kestrel::add_node_commands(app);
   kestrel::add_doctor_command(app);
 

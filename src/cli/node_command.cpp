@@ -16,6 +16,7 @@
 #include "feed/feed_service.h"
 #include "gateway/gateway.h"
 #include "io/node_runtime.h"
+#include "migrate/migration.h"
 #include "recovery/generation_record.h"
 #include "sequencer/sequencer_node.h"
 
@@ -49,6 +50,10 @@ bool wait_until_healthy(const NodeRuntime& runtime, const std::stop_token& stop_
 
 template <typename NodeType>
 Result<> run_node_with_disk(NodeRuntime& runtime) {
+  const NodeConfig& config = runtime.get_node_config();
+  KESTREL_RETURN_IF_ERROR(is_replicated(config.id.role)
+                              ? migrate::check_is_migrated(config.data_directory)
+                              : migrate::migrate_ledgers(config.data_directory));
   const auto disk = runtime.open_disk();
   KESTREL_RETURN_IF_ERROR(disk);
   add_disk_stall_route(runtime);

@@ -11,6 +11,7 @@
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
+#include "migrate/migration.h"
 #include "recovery/audit_files.h"
 #include "recovery/backup_manifest.h"
 #include "recovery/file_copy.h"
@@ -62,6 +63,10 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   const Deployment& deployment = cluster.get_deployment();
   const auto genesis = load_genesis(deployment);
   KESTREL_RETURN_IF_ERROR(genesis);
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    KESTREL_RETURN_IF_ERROR(
+        migrate::check_is_migrated(deployment.find_node(node_id)->data_directory));
+  }
   KESTREL_RETURN_IF_ERROR(write_marked_config(deployment.config_path, directory));
   copy_regular_file(deployment.secrets_path, directory / kSecretsName);
   copy_regular_file(deployment.genesis_path, directory / kGenesisName);

@@ -4,74 +4,15 @@
 
 #include "channel/service_machine.h"
 #include "cluster/stored_replica.h"
-#include "core/checkpoint_section.h"
+#include "migrate/conversion.h"
 #include "replication/log_replay.h"
-#include "sequencer/sequencer.h"
+#include "sequencer/replayed_sequencer.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/trade_journal_reader.h"
-#include "stream/server/stream_state.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
 namespace {
-
-/// The replicated state of a SequencerNode, without its disk and its subscribers.
-class ReplayedSequencer final : public Service {
- public:
-  ReplayedSequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
-      : sink_{std::move(sink)},
-        stream_state_{context.genesis},
-        sequencer_{context, channels, [this](EventSpan events) { append_events(events); }} {}
-
-  void on_messages(NodeId peer, Bytes messages, EntryTime time) override {
-    sequencer_.on_messages(peer, messages, time);
-  }
-  Result<> check_engine_messages(Bytes messages) const override {
-    return sequencer_.check_engine_messages(messages);
-  }
-  void set_rule_version(RuleVersion version) override { sequencer_.set_rule_version(version); }
-  bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
-  void resume_command() override { sequencer_.resume_command(); }
-  void on_log_time_skipped(std::uint32_t milliseconds) override {
-    sequencer_.on_log_time_skipped(milliseconds);
-  }
-  void on_view_started(const ViewGap& gap) override { sequencer_.on_view_started(gap); }
-  void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
-  void save_state(CheckpointWriter& checkpoint) const override {
-    sequencer_.save_state(checkpoint);
-    save_section(checkpoint, SectionTag::kStream, stream_state_);
-  }
-  void load_state(Bytes& checkpoint) override {
-    sequencer_.load_state(checkpoint);
-    load_section(checkpoint, SectionTag::kStream, stream_state_);
-  }
-  void load_v1_state(Bytes& checkpoint) override {
-    sequencer_.load_v1_state(checkpoint);
-    stream_state_.load_v1_state(checkpoint);
-  }
-  void on_v1_events(Bytes events) override {
-    while (const auto event = consume_value<StreamEvent>(events)) {
-      append_events({&*event, 1});
-    }
-  }
-
-  [[nodiscard]] const Sequencer& get_sequencer() const { return sequencer_; }
-  [[nodiscard]] const TradingDay& get_trading_day() const {
-    return stream_state_.get_trading_day();
-  }
-
- private:
-  void append_events(EventSpan events) {
-    for (const StreamEvent& event : events) {
-      stream_state_.append_event(event);
-    }
-    sink_(events);
-  }
-
-  EventSink sink_;
-  StreamState stream_state_;
-  Sequencer sequencer_;
-};
 
 /// One replica's data directory.
 struct Source {
@@ -117,6 +58,28 @@ Result<Source> open_source(const std::filesystem::path& directory, const Genesis
                 std::move(*trades)};
   source.summary.log_position = *log_position;
   return source;
+}
+
+/// Adds one source in place of `old_replicas`, if there are any, and returns its owner. Its journal
+/// must not get events that a more recent log has replaced.
+Result<std::shared_ptr<migrate::ConvertedCopy>> add_converted_source(
+    const ClusterConfig& config, const Genesis& genesis,
+    std::span<const migrate::OldReplica> old_replicas, const RecoveryOptions& options,
+    std::vector<Source>& sources) {
+  if (old_replicas.empty()) {
+    return nullptr;
+  }
+  const LogPosition position =
+      migrate::find_most_recent(old_replicas).log_end.cursor.get_position();
+  const bool is_most_recent = std::ranges::all_of(
+      sources, [&](const Source& source) { return source.summary.log_position <= position; });
+  auto copy = migrate::ConvertedCopy::create(make_sequencer_node(), config, genesis, old_replicas,
+                                             options.keeps_unconfirmed_entries && is_most_recent);
+  KESTREL_RETURN_IF_ERROR(copy);
+  auto source = open_source((*copy)->get_directory(), genesis);
+  KESTREL_RETURN_IF_ERROR(source);
+  sources.push_back(std::move(*source));
+  return copy;
 }
 
 /// Trade journals hold committed events only, so any copy of an event is authoritative.
@@ -307,18 +270,30 @@ Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, cons
     return make_error("generation {} is the last", genesis.generation);
   }
   std::vector<Source> sources;
+  std::vector<migrate::OldReplica> old_replicas;
   for (const std::filesystem::path& directory : directories) {
-    auto source = open_source(directory, genesis);
-    if (!source) {
+    const auto add_source = [&](Source source) { sources.push_back(std::move(source)); };
+    const auto add_old_replica = [&](migrate::OldReplica replica) {
+      old_replicas.push_back(std::move(replica));
+    };
+    const Result<> result = migrate::has_v1_data(directory)
+                                ? migrate::OldReplica::open(directory, genesis).map(add_old_replica)
+                                : open_source(directory, genesis).map(add_source);
+    if (!result) {
       return make_error("cannot use {}: {}; name the usable directories with --source",
-                        directory.string(), source.error().message);
+                        directory.string(), result.error().message);
     }
-    sources.push_back(std::move(*source));
   }
+  const auto copy = add_converted_source(config, genesis, old_replicas, options, sources);
+  KESTREL_RETURN_IF_ERROR(copy);
   DiscardingTransport transport;
   Metrics metrics;
-  return merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics}, sources,
-                       options);
+  auto state = merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics},
+                             sources, options);
+  if (state) {
+    state->converted_copy = *copy;
+  }
+  return state;
 }
 
 }  // namespace kestrel

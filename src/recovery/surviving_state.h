@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,7 @@ struct SurvivingState {
   std::vector<Sequence> unidentified_sequences;  // See JournalTail.
   std::vector<KillAuditRow> kill_audit_rows;     // `next_genesis` does not have them.
   std::vector<SourceSummary> sources;
+  std::shared_ptr<void> converted_copy;         // Keeps the source that replaces those of format 1.
   std::vector<StreamEvent> unjournaled_events;  // Those that only the log had, ascending.
   Sequence checkpoint_sequence{};               // At which the replay started.
   MatchNumbers last_match_numbers;              // Of the events after `checkpoint_sequence`.
@@ -44,12 +46,6 @@ struct RecoveryOptions {
   /// Whether to apply the log's last entries also if no source shows that they were committed. A
   /// deposed leader's can have the sequences of other events, which the group did commit.
   bool keeps_unconfirmed_entries = true;
-};
-
-/// For a state machine that is only replayed.
-class DiscardingTransport final : public Transport {
-  void send(NodeId /*destination*/, MessageKind /*kind*/, Bytes /*header*/,
-            Bytes /*body*/) override {}
 };
 
 /// Raises each engine's entry to its highest match number among `events`.

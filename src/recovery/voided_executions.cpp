@@ -8,7 +8,9 @@
 #include "channel/service_machine.h"
 #include "cluster/stored_replica.h"
 #include "engine/engine.h"
+#include "migrate/conversion.h"
 #include "replication/log_replay.h"
+#include "sequencer/replayed_sequencer.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/trade_journal_reader.h"
 
@@ -113,24 +115,46 @@ Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& gene
 struct EngineSource {
   std::unique_ptr<DiskReader> disk;
   LogPosition position;
+  std::shared_ptr<migrate::ConvertedCopy> copy;  // Of a directory with data of format 1.
 };
 
+Result<EngineSource> open_engine_source(const ClusterConfig& config, const Genesis& genesis,
+                                        EngineId engine_id,
+                                        const std::filesystem::path& directory) {
+  EngineSource source;
+  if (migrate::has_v1_data(directory)) {
+    const auto copy =
+        migrate::OldReplica::open(directory, genesis).and_then([&](const auto& replica) {
+          return migrate::ConvertedCopy::create(make_engine_node(engine_id), config, genesis,
+                                                {&replica, 1}, true);
+        });
+    KESTREL_RETURN_IF_ERROR(copy);
+    source.copy = *copy;
+  }
+  auto disk = open_posix_disk_reader(source.copy ? source.copy->get_directory() : directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  source.disk = std::move(*disk);
+  const auto position = read_log_position(*source.disk, genesis);
+  KESTREL_RETURN_IF_ERROR(position);
+  source.position = *position;
+  return source;
+}
+
 /// Returns the engine's readable logs, the most recent first. Fails if there is none.
-Result<std::vector<EngineSource>> open_engine_sources(const Genesis& genesis,
+Result<std::vector<EngineSource>> open_engine_sources(const ClusterConfig& config,
+                                                      const Genesis& genesis,
                                                       const EngineDirectories& directories,
                                                       EngineId engine_id) {
   std::vector<EngineSource> sources;
   auto error = make_error("no data directory was given");
   auto [entry, end] = directories.equal_range(engine_id);
   for (; entry != end; ++entry) {
-    auto disk = open_posix_disk_reader(entry->second);
-    const auto position =
-        disk.and_then([&](const auto& reader) { return read_log_position(*reader, genesis); });
-    if (position && LogPosition{} < *position) {
-      sources.push_back({std::move(*disk), *position});
+    auto source = open_engine_source(config, genesis, engine_id, entry->second);
+    if (source && LogPosition{} < source->position) {
+      sources.push_back(std::move(*source));
     } else {
       error = make_error("{}: {}", entry->second.string(),
-                         position ? "the log is empty" : position.error().message);
+                         source ? "the log is empty" : source.error().message);
     }
   }
   if (sources.empty()) {
@@ -156,7 +180,7 @@ Result<std::uint64_t> find_common_index(const EngineSource& source, LogPosition 
 Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& genesis,
                                     const SurvivingState& state,
                                     const EngineDirectories& directories, EngineId engine_id) {
-  const auto sources = open_engine_sources(genesis, directories, engine_id);
+  const auto sources = open_engine_sources(config, genesis, directories, engine_id);
   KESTREL_RETURN_IF_ERROR(sources);
   const auto entry = state.received_counts.find(engine_id);
   const auto received_count =
@@ -164,6 +188,9 @@ Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& 
   auto log = replay_engine(config, genesis, engine_id, *sources->front().disk, received_count);
   KESTREL_RETURN_IF_ERROR(log);
   for (const EngineSource& source : *sources | std::views::drop(1)) {
+    if (source.copy && source.position.view != sources->front().position.view) {
+      continue;  // Its checkpoint can have a deposed leader's trades.
+    }
     const auto other_log =
         find_common_index(source, sources->front().position).and_then([&](std::uint64_t index) {
           return replay_engine(config, genesis, engine_id, *source.disk, received_count, index);

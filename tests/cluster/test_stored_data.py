@@ -1,24 +1,16 @@
 """Data that a release has stored opens, whole, in this build. See tests/fixtures."""
 
 import csv
-import json
-import lzma
-import random
-import re
-import secrets
-import tarfile
 
 import pytest
 
 from kestrel_client import parse_price
 from kestrel_client.messages import AccountQuery, AccountQueryResponse, Executed
-from support.cluster import REPOSITORY_DIRECTORY, Cluster, kill_nodes
+from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session, send_login
-from support.stored_data import read_stored_state
+from support.stored_data import check_stored_state, check_trades, extract_cluster, load_expected_state
 from support.waiting import wait_until
-
-FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 
 
 @pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda", "1d88627"])
@@ -28,24 +20,7 @@ def release(request):
 
 @pytest.fixture
 def stored_state(release):
-    path = FIXTURE_DIRECTORY / release / "expected.json.xz"
-    state = json.loads(lzma.decompress(path.read_bytes()))
-    if release == "cb9feb4":
-        # The upgrade cancels account 1's only order, a buy at 108 above the band of SYM000.
-        assert state["sessions"][0]["reserved"] == 6 * parse_price("108")
-        state["sessions"][0] |= dict(open_orders=[], reserved=0)
-    return state
-
-
-def assign_unique_addresses(config_path):
-    """Keep concurrent copies of the fixture apart."""
-    suffix = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
-    text = config_path.read_text()
-    for name, value in [("address", f"127.42.{suffix}"), ("multicast_group", f"239.192.{suffix}")]:
-        text = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', text)
-    # The prefix is also part of each marker_path.
-    prefix = re.search('(?m)^shared_memory_prefix = "(.*)"', text)[1]
-    config_path.write_text(text.replace(prefix, f"kestrel_{secrets.token_hex(8)}"))
+    return load_expected_state(release)
 
 
 @pytest.fixture
@@ -55,30 +30,15 @@ def archive_name():
 
 @pytest.fixture
 def stopped_cluster(release, archive_name, tmp_path, watch_directory):
-    directory = tmp_path / "cluster"
-    with tarfile.open(FIXTURE_DIRECTORY / release / archive_name) as archive:
-        archive.extractall(directory)
-    assign_unique_addresses(directory / "cluster.toml")
-    watch_directory(directory)
-    return Cluster(directory)
+    cluster = extract_cluster(release, archive_name, tmp_path / "cluster")
+    watch_directory(cluster.directory)
+    return cluster
 
 
 @pytest.fixture
 def stored_cluster(stopped_cluster):
     stopped_cluster.start_nodes()
     return stopped_cluster
-
-
-def check_trades(rows, stored_state):
-    """Compare row by row: pytest needs minutes to explain a difference between long lists."""
-    for row, expected_row in zip(rows, stored_state["trades"], strict=True):
-        assert row == expected_row
-
-
-def check_stored_state(cluster, stored_state):
-    state = read_stored_state(cluster, len(stored_state["trades"]))
-    check_trades(state.pop("trades"), stored_state)
-    assert state == {key: value for key, value in stored_state.items() if key != "trades"}
 
 
 def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_cluster, stored_state):

@@ -1,13 +1,51 @@
 """Reads what a cluster has stored, in a form that every release must reproduce."""
 
+import json
+import lzma
+import random
+import re
+import secrets
+import tarfile
+
+from kestrel_client import parse_price
+
+from .cluster import REPOSITORY_DIRECTORY, Cluster
 from .risk_desk import RiskDesk
 from .session import open_session
 from .waiting import wait_until
 
+FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 ACCOUNT_IDS = [1, 2, 3, 4, 5, 1001]
 KILLED_ACCOUNT_ID = 4
 TRADE_COLUMNS = ["time", "account_id", "order_id", "symbol", "side", "quantity", "price",
                  "liquidity", "match_number"]
+
+
+def assign_unique_addresses(config_path):
+    """Keep concurrent copies of the fixture apart."""
+    suffix = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
+    text = config_path.read_text()
+    for name, value in [("address", f"127.42.{suffix}"), ("multicast_group", f"239.192.{suffix}")]:
+        text = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', text)
+    # The prefix is also part of each marker_path.
+    prefix = re.search('(?m)^shared_memory_prefix = "(.*)"', text)[1]
+    config_path.write_text(text.replace(prefix, f"kestrel_{secrets.token_hex(8)}"))
+
+
+def extract_cluster(release, archive_name, directory):
+    with tarfile.open(FIXTURE_DIRECTORY / release / archive_name) as archive:
+        archive.extractall(directory)
+    assign_unique_addresses(directory / "cluster.toml")
+    return Cluster(directory)
+
+
+def load_expected_state(release, name="expected.json.xz"):
+    state = json.loads(lzma.decompress((FIXTURE_DIRECTORY / release / name).read_bytes()))
+    if release == "cb9feb4":
+        # The upgrade cancels account 1's only order, a buy at 108 above the band of SYM000.
+        assert state["sessions"][0]["reserved"] == 6 * parse_price("108")
+        state["sessions"][0] |= dict(open_orders=[], reserved=0)
+    return state
 
 
 def select_fields(record, *names):
@@ -39,3 +77,15 @@ def read_stored_state(cluster, trade_count):
         audit=[select_fields(record, "time", "action", "request_id", "outcome")
                for record in desk.fetch_audit_records()],
         sessions=[read_session_state(cluster, account_id) for account_id in [1, 2, 3]])
+
+
+def check_trades(rows, stored_state):
+    """Compare row by row: pytest needs minutes to explain a difference between long lists."""
+    for row, expected_row in zip(rows, stored_state["trades"], strict=True):
+        assert row == expected_row
+
+
+def check_stored_state(cluster, stored_state):
+    state = read_stored_state(cluster, len(stored_state["trades"]))
+    check_trades(state.pop("trades"), stored_state)
+    assert state == {key: value for key, value in stored_state.items() if key != "trades"}
