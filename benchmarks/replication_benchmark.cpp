@@ -27,9 +27,6 @@ struct CommandCounter final : Application, StateMachine {
   bool can_leader_defer_apply() const override { return true; }
   void save_state(CheckpointWriter& /*checkpoint*/) const override {}
   void load_state(Bytes /*checkpoint*/) override {}
-  void load_v1_state(Bytes /*checkpoint*/) override {}
-  void apply_v1_command(Bytes /*command*/, WallTime /*time*/) override {}
-  void upgrade_state() override {}
 
   std::uint64_t count = 0;
 };

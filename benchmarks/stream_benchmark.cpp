@@ -187,9 +187,11 @@ void poll_with_long_journal(benchmark::State& state) {
   MemoryDisk disk;
   disk.restore_image(image);
   StreamServer server{workload.make_context(make_sequencer_node()), disk};
-  const std::array<std::uint64_t, 2> checkpoint{0, to_underlying(workload.get_last_sequence())};
-  Bytes checkpoint_bytes = to_bytes(checkpoint);
-  server.load_v1_state(checkpoint_bytes);
+  StreamState stream_state{workload.make_context(make_sequencer_node()).genesis};
+  stream_state.append_event({.sequence = workload.get_last_sequence(), .account_id = AccountId{1}});
+  const ByteBuffer checkpoint = serialize_state(stream_state);
+  Bytes checkpoint_bytes = checkpoint;
+  server.load_state(checkpoint_bytes);
   disk.set_manual_completion(true);
   MonotonicTime now;
   std::vector<Duration> durations;

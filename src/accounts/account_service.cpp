@@ -13,26 +13,10 @@ constexpr std::uint32_t kCheckpointVersion = 3;  // A StreamPosition and an arra
 constexpr const char* kCheckpointName = "ledgers";
 constexpr Duration kCheckpointRetryInterval = 1s;
 
-/// Returns the checkpoint in the current format.
-Result<std::optional<Checkpoint>> read_version_2_checkpoint(DiskReader& disk) {
-  auto checkpoint = read_newest_checkpoint(disk, kCheckpointName, 2);
-  if (checkpoint && *checkpoint) {
-    const ByteBuffer stored_payload = std::exchange((*checkpoint)->payload, {});
-    append_value((*checkpoint)->payload,
-                 StreamPosition{.sequence = Sequence{(*checkpoint)->index}});
-    Bytes stored_ledgers = stored_payload;
-    while (const auto stored_ledger = consume_value<V1AccountLedger>(stored_ledgers)) {
-      append_value((*checkpoint)->payload, convert_ledger(*stored_ledger));
-    }
-  }
-  return checkpoint;
-}
-
 }  // namespace
 
 AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
-      disk_{disk},
       table_{context.genesis},
       receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
       checkpoints_{disk, kCheckpointName, kCheckpointVersion},
@@ -91,8 +75,7 @@ void AccountService::on_stop() { save_checkpoint(); }
 
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
 void AccountService::load_checkpoint() {
-  const auto checkpoint = checkpoints_.load_newest().or_else(
-      [&](const auto&) { return read_version_2_checkpoint(disk_); });
+  const auto checkpoint = checkpoints_.load_newest();
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
     return;

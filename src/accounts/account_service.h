@@ -46,7 +46,6 @@ class AccountService final : public Node {
                     std::span<const AccountLedger> ledgers);
 
   NodeContext context_;
-  Disk& disk_;
   LedgerTable table_;
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;

@@ -14,21 +14,6 @@ bool has_state(const ChannelState& state) {
          state.v1_received_offset != 0 || state.v1_confirmed_offset != 0;
 }
 
-/// Calls `load_channel` for each channel of a checkpoint, after reading its peer.
-void load_channels(ChannelTable& channels, Bytes& checkpoint, auto load_channel) {
-  std::uint64_t channel_count = 0;
-  load_field(checkpoint, channel_count);
-  for (; channel_count > 0; --channel_count) {
-    NodeId peer;
-    load_field(checkpoint, peer);
-    KESTREL_ASSERT(is_valid_peer(peer), "peer has role {} and index {}", to_underlying(peer.role),
-                   peer.index);
-    Channel& channel = channels.get_channel(peer);
-    load_channel(peer, channel.state);
-    channels.mark_dirty(channel);
-  }
-}
-
 }  // namespace
 
 void ChannelTable::save_state(CheckpointWriter& checkpoint) const {
@@ -48,27 +33,20 @@ void ChannelTable::save_state(CheckpointWriter& checkpoint) const {
 
 void ChannelTable::load_state(Bytes& checkpoint) {
   clear_channels();
-  load_channels(*this, checkpoint, [&](NodeId /*peer*/, ChannelState& state) {
+  std::uint64_t channel_count = 0;
+  load_field(checkpoint, channel_count);
+  for (; channel_count > 0; --channel_count) {
+    NodeId peer;
+    load_field(checkpoint, peer);
+    KESTREL_ASSERT(is_valid_peer(peer), "peer has role {} and index {}", to_underlying(peer.role),
+                   peer.index);
+    Channel& channel = get_channel(peer);
+    ChannelState& state = channel.state;
     load_fields(checkpoint, state.session, state.nonce, state.received_count, state.seen_position,
                 state.is_peer_checked, state.v1_received_offset, state.v1_confirmed_offset);
     state.outbound.load_state(checkpoint);
-  });
-}
-
-void ChannelTable::load_v1_state(Bytes& checkpoint) {
-  clear_channels();
-  load_channels(*this, checkpoint, [&](NodeId peer, ChannelState& state) {
-    std::uint64_t received_offset = 0;
-    std::uint64_t confirmed_offset = 0;
-    ByteBuffer messages;
-    load_fields(checkpoint, state.session, state.nonce, received_offset, confirmed_offset,
-                messages);
-    if (is_replicated(peer.role)) {
-      state.v1_received_offset = received_offset;
-      state.v1_confirmed_offset = confirmed_offset;
-      state.outbound.push_messages(messages);
-    }
-  });
+    mark_dirty(channel);
+  }
 }
 
 void ChannelTable::clear_channels() {

@@ -87,8 +87,6 @@ class ChannelTable {
   void save_state(CheckpointWriter& checkpoint) const;
   /// References to channels stay valid.
   void load_state(Bytes& checkpoint);
-  /// Like load_state, for format version 1. Only the channels to groups keep their messages.
-  void load_v1_state(Bytes& checkpoint);
 
  private:
   void clear_channels();

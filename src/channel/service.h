@@ -42,10 +42,6 @@ class Service : public Application {
   /// A checkpoint ends with these sections. See core/checkpoint_section.h.
   virtual void save_state(CheckpointWriter& checkpoint) const = 0;
   virtual void load_state(Bytes& checkpoint) = 0;
-  /// Like load_state, for this service's part of a checkpoint of format version 1.
-  virtual void load_v1_state(Bytes& checkpoint) { load_state(checkpoint); }
-  /// Receives the stream events that a sequencer's entries of format version 1 produce.
-  virtual void on_v1_events(Bytes /*events*/) {}
 };
 
 }  // namespace kestrel

@@ -162,7 +162,6 @@ Result<> ServiceMachine::check_state(Bytes checkpoint) const {
 }
 
 void ServiceMachine::load_state(Bytes checkpoint) {
-  v1_state_.reset();
   ByteBuffer converted;
   if (is_flat_checkpoint(checkpoint)) {
     converted = convert_flat_checkpoint(checkpoint, context_.node_id.role, context_.genesis);
@@ -173,36 +172,6 @@ void ServiceMachine::load_state(Bytes checkpoint) {
   load_section(checkpoint, SectionTag::kChannels, channels_);
   service_.load_state(checkpoint);
   KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
-}
-
-/// The sequencer loads it too, because on_v1_events continues from there.
-void ServiceMachine::load_v1_state(Bytes checkpoint) {
-  get_v1_state().load_state(checkpoint);
-  if (context_.node_id.role == Role::kSequencer) {
-    channels_.load_v1_state(checkpoint);
-    service_.load_v1_state(checkpoint);
-  }
-}
-
-void ServiceMachine::apply_v1_command(Bytes command, WallTime time) {
-  get_v1_state().apply_command(command, time);
-}
-
-void ServiceMachine::upgrade_state() {
-  const ByteBuffer v1_checkpoint = get_v1_state().save_state();
-  v1_state_.reset();
-  Bytes checkpoint = v1_checkpoint;
-  channels_.load_v1_state(checkpoint);
-  service_.load_v1_state(checkpoint);
-  KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
-  for (auto& [peer, channel] : channels_.get_channels()) {
-    if (!is_replicated(peer.role) && channel.state.is_open()) {
-      change_session(channel, 0);
-    }
-    while (service_.has_unfinished_command()) {
-      service_.resume_command();
-    }
-  }
 }
 
 /// The peer wrote `confirmation` from committed state before this entry was appended. Whatever it
@@ -234,14 +203,6 @@ void ServiceMachine::change_session(Channel& channel, std::uint64_t nonce) {
   if (was_open) {
     service_.on_channel_closed(channel.peer);
   }
-}
-
-V1State& ServiceMachine::get_v1_state() {
-  if (!v1_state_) {
-    v1_state_ = std::make_unique<V1State>(context_, context_.genesis.engine_count,
-                                          [this](Bytes events) { service_.on_v1_events(events); });
-  }
-  return *v1_state_;
 }
 
 }  // namespace kestrel

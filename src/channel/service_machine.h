@@ -1,13 +1,11 @@
 #pragma once
 
-#include <memory>
 #include <string>
 
 #include "channel/channel_command.h"
 #include "channel/channel_table.h"
 #include "channel/service.h"
 #include "core/node_context.h"
-#include "legacy/v1_state.h"
 #include "replication/state_machine.h"
 
 namespace kestrel {
@@ -25,10 +23,6 @@ class ServiceMachine : public StateMachine {
   Result<> check_state(Bytes checkpoint) const override;
   void load_state(Bytes checkpoint) override;
 
-  void load_v1_state(Bytes checkpoint) override;
-  void apply_v1_command(Bytes command, WallTime time) override;
-  void upgrade_state() override;
-
   /// Returns the newest view, plus one, whose leader knew that this history is the peers'.
   [[nodiscard]] std::uint64_t get_verified_view() const { return verified_view_; }
 
@@ -44,14 +38,12 @@ class ServiceMachine : public StateMachine {
   Result<> apply_messages(Channel& channel, Bytes messages, EntryTime time);
   void apply_confirmation(Channel& channel, const Confirmation& confirmation);
   void change_session(Channel& channel, std::uint64_t nonce);
-  V1State& get_v1_state();
 
   NodeContext context_;
   ChannelTable& channels_;
   Service& service_;
   AcceptedMessages accepted_messages_{};
   std::uint64_t verified_view_ = 0;
-  std::unique_ptr<V1State> v1_state_;  // Until the upgrade.
 };
 
 }  // namespace kestrel

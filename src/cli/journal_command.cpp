@@ -2,6 +2,7 @@
 
 #include "inspection/journal_inspection.h"
 #include "inspection/text_output.h"
+#include "migrate/migration.h"
 #include "storage/posix_disk.h"
 
 namespace kestrel {
@@ -22,7 +23,8 @@ CLI::App& add_reader_command(CLI::App& parent, const char* name, const char* hel
   command.add_option("data_directory", options->data_directory, "Such as DIR/data/sequencer-0")
       ->required();
   command.add_flag("--json", options->is_json, "Print JSON, one object a line");
-  set_action(command, [options, action = std::move(action)] {
+  set_action(command, [options, action = std::move(action)]() -> Result<> {
+    KESTREL_RETURN_IF_ERROR(migrate::check_is_migrated(options->data_directory));
     return open_posix_disk_reader(options->data_directory).and_then([&](const auto& disk) {
       return action(*disk);
     });

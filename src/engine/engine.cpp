@@ -4,7 +4,6 @@
 
 #include "core/checkpoint_section.h"
 #include "engine/request_prefetch.h"
-#include "engine/v1_checkpoint.h"
 
 namespace kestrel {
 namespace {
@@ -164,12 +163,6 @@ void Engine::load_state(Bytes& checkpoint) {
     feed_.write_image(list_displayed_orders());
   }
   open_order_count_.set(orders_.get_order_count());
-}
-
-void Engine::load_v1_state(Bytes& checkpoint) {
-  const ByteBuffer converted = convert_v1_engine_checkpoint(checkpoint);
-  Bytes unread = converted;
-  load_state(unread);
 }
 
 Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {

@@ -38,7 +38,6 @@ class Engine : public Service {
 
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
-  void load_v1_state(Bytes& checkpoint) override;
   [[nodiscard]] std::size_t estimate_state_size() const override {
     return orders_.estimate_state_size() + accounts_.estimate_state_size() + sizeof(stamps_);
   }

@@ -1,2 +1,1 @@
-find_package(absl REQUIRED GLOBAL)
-kestrel_add_library(legacy kestrel_core absl::btree PkgConfig::xxhash)
+kestrel_add_library(legacy kestrel_core)

@@ -6,8 +6,8 @@
 
 #include "channel/channel_table.h"
 #include "core/checkpoint_section.h"
-#include "engine/v1_checkpoint.h"
-#include "legacy/v1/stream_event.h"
+#include "migrate/engine_conversion.h"
+#include "migrate/v1/stream_event.h"
 #include "wire/sequencer_messages.h"
 
 // The sequencer's sections are written in version 1 of their layouts, which every release reads.
@@ -47,8 +47,9 @@ std::uint64_t consume_count(Bytes& checkpoint) {
   return count;
 }
 
-/// Only the channels to groups keep their messages.
-void load_channels(Bytes& checkpoint, ChannelTable& channels) {
+}  // namespace
+
+void load_v1_channels(Bytes& checkpoint, ChannelTable& channels) {
   for (std::uint64_t count = consume_count(checkpoint); count > 0; --count) {
     NodeId peer;
     load_field(checkpoint, peer);
@@ -66,6 +67,8 @@ void load_channels(Bytes& checkpoint, ChannelTable& channels) {
     }
   }
 }
+
+namespace {
 
 class SequencerConverter {
  public:
@@ -193,7 +196,7 @@ class SequencerConverter {
 
 ByteBuffer convert_v1_checkpoint(Bytes checkpoint, Role role, const Genesis& genesis) {
   ChannelTable channels;
-  load_channels(checkpoint, channels);
+  load_v1_channels(checkpoint, channels);
   CheckpointWriter writer;
   const auto save_group_sections = [&] {
     save_field(writer, kSectionsMagic);

@@ -4,8 +4,8 @@
 
 #include "core/cluster_config.h"
 #include "core/reference_data.h"
+#include "migrate/v1_journal_reader.h"
 #include "stream/journal/trade_journal_reader.h"
-#include "stream/journal/v1_journal_reader.h"
 #include "stream/server/lost_ranges.h"
 
 namespace kestrel::migrate {

@@ -59,7 +59,7 @@ Result<> OldReplay::apply_entry(const OldEntry& entry) {
   const Result<> result =
       entry.stored.is_command()
           ? machine_.apply_command(cursor_.get_command(entry.stored), cursor_.get_time())
-          : apply_control_entry(machine_, previous, cursor_, entry.stored);
+          : apply_control_entry(machine_, previous, cursor_);
   finish_command();
   return result.map_error(
       [&](const Error& cause) { return describe_unapplied_entry(cursor_.index, cause); });

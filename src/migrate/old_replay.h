@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "channel/service_machine.h"
-#include "legacy/v1_state.h"
 #include "migrate/old_log.h"
+#include "migrate/v1_state.h"
 #include "sequencer/replayed_sequencer.h"
 
 namespace kestrel::migrate {

@@ -4,9 +4,9 @@
 #include <cstring>
 
 #include "config/whole_file.h"
+#include "migrate/v1_journal_reader.h"
 #include "storage/marker_file.h"
 #include "storage/posix_disk.h"
-#include "stream/journal/v1_journal_reader.h"
 
 namespace kestrel::migrate {
 namespace {
@@ -30,9 +30,10 @@ struct V1MarkerHeader {
 static_assert(sizeof(V1MarkerHeader) == 320);
 
 std::optional<StateRecord> read_v1_marker(const std::filesystem::path& path) {
-  const std::string file = read_file_range(path, 0, sizeof(V1MarkerHeader)).value_or("");
+  std::string file = read_file_range(path, 0, sizeof(V1MarkerHeader)).value_or("");
+  file.resize(kMarkerHeaderSize);  // The boot id has the same offset in the current header.
   const Bytes bytes = std::as_bytes(std::span{file});
-  if (bytes.size() != sizeof(V1MarkerHeader) || !has_current_boot_id(bytes)) {
+  if (!has_current_boot_id(bytes)) {
     return std::nullopt;
   }
   const auto header = load_value<V1MarkerHeader>(bytes);

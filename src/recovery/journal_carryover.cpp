@@ -257,10 +257,7 @@ Result<> cut_journal_at_log_end(const SurvivingState& state) {
   }
   auto sources = JournalSources::open(state);
   KESTREL_RETURN_IF_ERROR(sources);
-  if (!sources->get_layout()) {
-    return make_error("the trade journal of format 1 is ahead of the log");
-  }
-  const JournalLayout layout = *sources->get_layout();
+  const JournalLayout layout = sources->get_layout().value();  // The journal has events.
   const Sequence after = layout.get_file_range(state.log_sequence + 1).after;
   const fs::path staging_path = directory / "cut";
   {

@@ -44,13 +44,13 @@ Result<> Applier::read_storage() {
   KESTREL_RETURN_IF_ERROR(checkpoint);
   group_.metrics.corruptions.add(store_.get_corrupt_count());
   if (*checkpoint) {
-    image_ = std::make_shared<CheckpointImage>(CheckpointImage::from_file(std::move(**checkpoint)));
+    image_ = std::make_shared<CheckpointImage>(std::move((*checkpoint)->payload));
     KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(image_->get_cursor()));
     KESTREL_RETURN_IF_ERROR(group_.observe_rule_version(image_->get_cursor()));
     KESTREL_RETURN_IF_ERROR(image_->check_support(state_machine_));
     stored_indexes_.push_back(image_->get_position().index);
   }
-  KESTREL_RETURN_IF_ERROR(log_.scan(image_.get(), store_.get_fallback_index()));
+  KESTREL_RETURN_IF_ERROR(log_.scan(image_.get()));
   if (image_) {
     image_->load_into(state_machine_);
   }
@@ -134,7 +134,7 @@ void Applier::apply_control(const StoredEntry& entry) {
   if (!group_.check_result(group_.observe_rule_version(get_cursor()))) {
     return;
   }
-  if (const Result<> result = apply_control_entry(state_machine_, previous, get_cursor(), entry);
+  if (const Result<> result = apply_control_entry(state_machine_, previous, get_cursor());
       !result) {
     group_.failure = describe_unapplied_entry(get_cursor().index, result.error());
     return;
@@ -156,7 +156,7 @@ void Applier::poll() {
   } else if (is_checkpoint_in_progress()) {
     advance_checkpoint();
   } else if (unusable_index_ > stored_indexes_.back() && unusable_index_ <= get_cursor().index &&
-             !is_command_unfinished_ && !get_cursor().is_v1()) {
+             !is_command_unfinished_) {
     take_checkpoint();
   } else if (group_.active_time >= next_prepare_time_) {
     prepare_buffer();
@@ -216,10 +216,8 @@ void Applier::copy_state() {
   phase_ = Phase::kAwaitingRelease;
 }
 
-/// A checkpoint of format 1 is sent only until the next, and the log after it holds the upgrade.
 bool Applier::can_install_checkpoint(const CheckpointImage& image) {
-  return (image.get_cursor().is_v1() ||
-          state_machine_.get_application().is_checkpoint_installable(image.get_state())) &&
+  return state_machine_.get_application().is_checkpoint_installable(image.get_state()) &&
          !is_checkpoint_in_progress();
 }
 

@@ -6,20 +6,10 @@
 #include "core/serialization.h"
 
 namespace kestrel::replication {
-namespace {
-
-struct V1CheckpointHeader {
-  std::uint64_t view = 0;
-  std::uint64_t index = 0;
-  std::uint64_t interval_bytes = 0;
-};
-
-}  // namespace
-
 void CheckpointImage::write_header(CheckpointWriter& writer, LogCursor cursor,
                                    std::span<const LogPosition> view_starts) {
   cursor.offset = 0;
-  // Replicas differ in how many of the views of format 1 they know.
+  // The position before the first entry has no history.
   const auto first = std::ranges::find_if(
       view_starts, [](const LogPosition& start) { return start.history_id != HistoryId{}; });
   const auto last = std::find_if(first, view_starts.end(), [&](const LogPosition& start) {
@@ -27,19 +17,6 @@ void CheckpointImage::write_header(CheckpointWriter& writer, LogCursor cursor,
   });
   save_field(writer, cursor);
   save_array(writer, std::span{first, last});
-}
-
-CheckpointImage CheckpointImage::from_file(Checkpoint checkpoint) {
-  if (checkpoint.version > 1) {
-    return {std::move(checkpoint.payload)};
-  }
-  Bytes state = checkpoint.payload;
-  V1CheckpointHeader header;
-  load_field(state, header);
-  CheckpointWriter writer;
-  write_header(writer, {.index = header.index, .context = {.view = header.view}}, {});
-  writer.write_bytes(state);
-  return {writer.take_bytes()};
 }
 
 std::vector<LogPosition> CheckpointImage::get_view_starts() const {
@@ -61,16 +38,12 @@ Result<> CheckpointImage::check_support(const StateMachine& state_machine) const
     return make_error("checkpoint {} cannot be loaded: {}", get_cursor().index,
                       result.error().message);
   }
-  return get_cursor().is_v1() ? Result<>{} : state_machine.check_state(get_state());
+  return state_machine.check_state(get_state());
 }
 
 void CheckpointImage::load_into(StateMachine& state_machine) const {
-  if (get_cursor().is_v1()) {
-    state_machine.load_v1_state(get_state());
-  } else {
-    state_machine.load_state(get_state());
-    state_machine.get_application().set_rule_version(get_cursor().context.rule_version);
-  }
+  state_machine.load_state(get_state());
+  state_machine.get_application().set_rule_version(get_cursor().context.rule_version);
 }
 
 }  // namespace kestrel::replication

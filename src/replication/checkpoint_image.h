@@ -10,8 +10,8 @@
 namespace kestrel::replication {
 
 inline constexpr const char* kStateCheckpointName = "state";
-/// Version 2 has the current header. Since version 3, a service's state consists of sections.
-inline constexpr VersionRange kCheckpointVersions{1, 3};
+/// Since version 3, a service's state consists of sections.
+inline constexpr VersionRange kCheckpointVersions{2, 3};
 
 /// A checkpoint in memory, shared with the thread that stores it and with transfers to backups.
 /// Equal states have equal bytes on all replicas.
@@ -20,8 +20,6 @@ struct CheckpointImage {
   /// `view_starts` holds the first entry of each view.
   static void write_header(CheckpointWriter& writer, LogCursor cursor,
                            std::span<const LogPosition> view_starts);
-  /// Converts the header of a checkpoint of format 1.
-  [[nodiscard]] static CheckpointImage from_file(Checkpoint checkpoint);
 
   [[nodiscard]] LogCursor get_cursor() const { return load_value<LogCursor>(bytes); }
   [[nodiscard]] LogPosition get_position() const { return get_cursor().get_position(); }

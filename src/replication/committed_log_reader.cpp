@@ -21,9 +21,9 @@ Result<> check_directory_version(DiskReader& disk) {
 
 Result<CommittedLogReader> CommittedLogReader::open(DiskReader& disk) {
   KESTREL_RETURN_IF_ERROR(check_directory_version(disk));
-  CommittedLogReader reader{disk};
-  KESTREL_RETURN_IF_ERROR(reader.restart_scan());
-  reader.scanner_.reset();  // The first read starts at the segment that seek_to_index selects.
+  Result<CommittedLogReader> reader = CommittedLogReader{disk};
+  KESTREL_RETURN_IF_ERROR(reader->restart_scan());
+  reader->scanner_.reset();  // The first read starts at the segment that seek_to_index selects.
   return reader;
 }
 

@@ -13,7 +13,7 @@ constexpr const char* kFileName = "replica.state";
 /// Releases without RuleVersion::kRelease040 refuse this version, which a replica stores before it
 /// appends an entry. Later releases keep it, because the log itself names their rules.
 constexpr std::uint32_t kFileVersion = 5;
-constexpr VersionRange kVersions{1, kFileVersion};
+constexpr VersionRange kVersions{2, kFileVersion};
 constexpr Duration kRetryInterval = 100ms;
 constexpr std::uint64_t kDirectoryIdMask = 0xFFFF'FFFF'0000'0000;
 /// After the record, a marker has the `log_id` that its process stores once it votes.
@@ -23,12 +23,12 @@ constexpr std::size_t kMarkerRecordSize = sizeof(DurableState::Record) + sizeof(
 
 Result<std::optional<DurableState::Record>> DurableState::read_file_record(DiskReader& disk) {
   return read_checksummed_file(disk, kFileName, kVersions).map([](const ChecksummedFile& file) {
-    return decode_record(file.payload, 0);
+    return decode_record(file.payload);
   });
 }
 
 std::optional<DurableState::Record> DurableState::read_marker_record(Bytes marker_header) {
-  return decode_record(Marker::read_record(marker_header), 0);
+  return decode_record(Marker::read_record(marker_header));
 }
 
 bool DurableState::is_same_directory(const Record& first, const Record& second) {
@@ -70,15 +70,9 @@ Result<> DurableState::check_owner(const std::optional<Record>& file) const {
   return {};
 }
 
-std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes,
-                                                                std::uint64_t v1_genesis_id) {
-  if (bytes.size() != sizeof(Record) && bytes.size() != offsetof(Record, genesis_id) &&
-      bytes.size() != kMarkerRecordSize) {
-    return std::nullopt;
-  }
-  Record record{.genesis_id = v1_genesis_id};
-  std::memcpy(static_cast<void*>(&record), bytes.data(), std::min(bytes.size(), sizeof(record)));
-  return record;
+std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes) {
+  const bool is_record = bytes.size() == sizeof(Record) || bytes.size() == kMarkerRecordSize;
+  return is_record ? std::optional{load_value<Record>(bytes)} : std::nullopt;
 }
 
 std::optional<DurableState::Record> DurableState::read_marker() const {
@@ -118,10 +112,7 @@ void DurableState::assess_log(LogPosition last_position, std::optional<LogPositi
   const std::optional<Record> marker =
       has_own_log && has_foreign_marker() ? std::nullopt : read_marker();
   is_marker_obsolete_ = !has_current_marker();
-  Record expected = marker && (!is_marker_obsolete_ || !loaded_file_) ? *marker : file;
-  if (is_marker_obsolete_ && expected.integrity == Integrity::kSynced && expected.last_index > 0) {
-    expected.integrity = Integrity::kClosed;  // Format 1 shows a clean stop by its position.
-  }
+  const Record expected = marker && (!is_marker_obsolete_ || !loaded_file_) ? *marker : file;
   const Record marked = marker.value_or(Record{});
   const LogPosition recorded_position{expected.last_view, expected.last_index};
   LogPosition required_position = recorded_position;

@@ -15,7 +15,7 @@ namespace kestrel::replication {
 /// a restart compares the two with the log to find out what was lost.
 class DurableState {
  public:
-  /// The content of both the file and the marker. Format 1 ends before `genesis_id`.
+  /// The content of both the file and the marker.
   struct Record {
     /// The high half is fixed when the directory is first used, and the low half changes with each
     /// process that votes. A marker with another id does not describe the directory's log.
@@ -32,8 +32,7 @@ class DurableState {
     std::uint64_t genesis_id = 0;
   };
 
-  // For tools that inspect a replica. They return std::nullopt for a missing or corrupt record,
-  // and a `genesis_id` of 0 for one of format 1.
+  // For tools that inspect a replica. They return std::nullopt for a missing or corrupt record.
   [[nodiscard]] static Result<std::optional<Record>> read_file_record(DiskReader& disk);
   [[nodiscard]] static std::optional<Record> read_marker_record(Bytes marker_header);
   /// Returns whether both records were written with one data directory, or with copies of it.
@@ -45,10 +44,6 @@ class DurableState {
   /// These fail if the file belongs to another replica or cluster. They block.
   [[nodiscard]] Result<> check_file() const;
   [[nodiscard]] Result<> load_file();
-  /// Returns whether the file names the current log format, which completes an upgrade.
-  [[nodiscard]] bool is_upgraded() const {
-    return loaded_file_ && loaded_file_->version == kReplicationFormatVersion;
-  }
   /// Returns whether the marker continues the loaded file: no process has voted with the directory
   /// since the marker's. Any other marker is evidence of a loss at most, and must not change the
   /// log.
@@ -83,11 +78,7 @@ class DurableState {
   [[nodiscard]] Result<> record_divergence();
 
  private:
-  [[nodiscard]] static std::optional<Record> decode_record(Bytes bytes,
-                                                           std::uint64_t v1_genesis_id);
-  [[nodiscard]] std::optional<Record> decode_record(Bytes bytes) const {
-    return decode_record(bytes, group_.genesis_id);  // Format 1 is taken to be this cluster's.
-  }
+  [[nodiscard]] static std::optional<Record> decode_record(Bytes bytes);
   [[nodiscard]] Result<> check_owner(const std::optional<Record>& file) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
   [[nodiscard]] std::uint64_t get_voter_log_id() const;

@@ -52,28 +52,16 @@ std::optional<LogPosition> verify_entry(const LogPosition& previous, const Store
   LogPosition position{previous.view, previous.index + 1, previous.history_id};
   if (!entry.is_command()) [[unlikely]] {
     const Bytes body = entry.get_body();
-    if (entry.header.tag == kContextTag && body.size() == sizeof(LogContext)) {
-      const auto context = load_value<LogContext>(body);
-      position.view = context.view;
-      position.history_id = context.history_id;
-    } else if (entry.header.tag == kV1Tag && body.size() >= sizeof(V1Prefix)) {
-      position.view = load_value<V1Prefix>(body).view;
-    } else {
+    if (entry.header.tag != kContextTag || body.size() != sizeof(LogContext)) {
       return std::nullopt;
     }
+    const auto context = load_value<LogContext>(body);
+    position.view = context.view;
+    position.history_id = context.history_id;
   }
   const bool is_intact = entry.bytes.size() <= kMaxEntrySize &&
                          entry.header.checksum == compute_entry_checksum(previous, entry.bytes);
   return is_intact ? std::optional{position} : std::nullopt;
-}
-
-void LogCursor::load_context(const StoredEntry& entry) {
-  if (entry.header.tag == kContextTag) {
-    context = load_value<LogContext>(entry.get_body());
-    return;
-  }
-  const auto prefix = load_value<V1Prefix>(entry.get_body());
-  context = {.view = prefix.view, .base_time = {prefix.time}, .commit_index = prefix.commit_index};
 }
 
 Bytes take_intact_entries(Bytes bytes, LogCursor& cursor) {
@@ -90,9 +78,6 @@ LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry) {
   LogEntry decoded{cursor.index, cursor.context.view, cursor.context.history_id, cursor.get_time()};
   if (entry.is_command()) {
     decoded.command = cursor.get_command(entry);
-  } else if (entry.header.tag == kV1Tag) {
-    decoded.kind = EntryKind::kV1Commands;
-    decoded.command.body = entry.get_body().subspan(sizeof(V1Prefix));
   } else {
     decoded.kind = EntryKind::kContext;
   }
@@ -113,19 +98,9 @@ Error describe_unapplied_entry(std::uint64_t index, const Error& cause) {
 }
 
 Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
-                             const LogCursor& cursor, const StoredEntry& entry) {
-  if (entry.header.tag == kV1Tag) {
-    Bytes commands = decode_entry(cursor, entry).command.body;
-    while (const auto command = consume_v1_command(commands)) {
-      state_machine.apply_v1_command(*command, cursor.get_time().wall);
-    }
-    return {};
-  }
+                             const LogCursor& cursor) {
   KESTREL_RETURN_IF_ERROR(check_rule_version(cursor));
   state_machine.get_application().set_rule_version(cursor.context.rule_version);
-  if (previous.is_v1()) {
-    state_machine.upgrade_state();
-  }
   ViewGap gap{.start_time = previous.get_time().log,
               .end_time = cursor.get_time().log,
               .end_wall_time = cursor.get_time().wall};
@@ -143,16 +118,6 @@ Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previ
     state_machine.on_history_started(cursor.context.history_id);
   }
   return {};
-}
-
-std::optional<Bytes> consume_v1_command(Bytes& commands) {
-  const auto size = consume_value<std::uint32_t>(commands);
-  if (!size || *size > commands.size()) {
-    return std::nullopt;
-  }
-  const Bytes command = commands.first(*size);
-  commands = commands.subspan(*size);
-  return command;
 }
 
 }  // namespace kestrel

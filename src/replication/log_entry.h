@@ -26,7 +26,7 @@ struct LogPosition {
 };
 
 inline constexpr CommandTag kContextTag = kFirstReservedTag;  // The body is a LogContext.
-inline constexpr CommandTag kV1Tag = kFirstReservedTag + 1;   // A V1Prefix and its commands.
+// Releases through 0.3.1 gave the next tag to entries of format 1.
 
 struct EntryHeader {
   /// Also covers the previous entry's history id and index. An entry is thus invalid anywhere but
@@ -55,13 +55,6 @@ struct LogContext {
   /// passed, modulo 2^32: by its wall clock if the gap is a jump of kUnknownDowntime, and
   /// otherwise, since rule version 3, by its monotonic clock.
   std::uint32_t skipped_milliseconds = 0;
-};
-
-/// The header of an entry that was imported from log format 1.
-struct V1Prefix {
-  std::uint64_t view = 0;
-  std::uint64_t commit_index = 0;
-  WallTime time;
 };
 
 /// An encoded entry whose size matches its header.
@@ -109,7 +102,7 @@ struct LogCursor {
     ++index;
     time_offset = Duration{entry.header.time_offset_ns};
     if (!entry.is_command()) [[unlikely]] {
-      load_context(entry);
+      context = load_value<LogContext>(entry.get_body());
     }
   }
 
@@ -124,20 +117,15 @@ struct LogCursor {
   [[nodiscard]] Command get_command(const StoredEntry& entry) const {
     return {entry.header.tag, entry.get_body(), context.rule_version};
   }
-  /// Returns whether the entry is of log format 1.
-  [[nodiscard]] bool is_v1() const { return index > 0 && context.history_id == HistoryId{}; }
   [[nodiscard]] bool is_at(const LogCursor& other) const {
     return offset == other.offset && get_position() == other.get_position();
   }
-
- private:
-  void load_context(const StoredEntry& entry);
 };
 
 /// Returns the intact entries at the start of `bytes`, and moves `cursor` past them.
 Bytes take_intact_entries(Bytes bytes, LogCursor& cursor);
 
-enum class EntryKind : std::uint8_t { kCommand, kContext, kV1Commands };
+enum class EntryKind : std::uint8_t { kCommand, kContext };
 
 /// A decoded entry.
 struct LogEntry {
@@ -146,7 +134,7 @@ struct LogEntry {
   HistoryId history_id{};
   EntryTime time;
   EntryKind kind{};
-  Command command;  // For kV1Commands, `body` is the input of consume_v1_command.
+  Command command;
 };
 
 /// `cursor` is just past `entry`.
@@ -158,12 +146,9 @@ struct LogEntry {
 /// Returns the message with which a replica or a tool stops at the entry `index`.
 [[nodiscard]] Error describe_unapplied_entry(std::uint64_t index, const Error& cause);
 
-/// Applies an entry that is not a command. `previous` and `cursor` are before and after it.
+/// Applies a context entry. `previous` and `cursor` are before and after it.
 /// Fails like check_rule_version.
 [[nodiscard]] Result<> apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
-                                           const LogCursor& cursor, const StoredEntry& entry);
-
-/// Removes the first command from `commands`. Returns std::nullopt if it holds no whole command.
-[[nodiscard]] std::optional<Bytes> consume_v1_command(Bytes& commands);
+                                           const LogCursor& cursor);
 
 }  // namespace kestrel

@@ -17,7 +17,7 @@ Result<> apply_entry(StateMachine& state_machine, const LogCursor& previous,
                      const LogCursor& cursor, const StoredEntry& entry) {
   const Result<> result =
       entry.is_command() ? state_machine.apply_command(cursor.get_command(entry), cursor.get_time())
-                         : apply_control_entry(state_machine, previous, cursor, entry);
+                         : apply_control_entry(state_machine, previous, cursor);
   while (state_machine.get_application().has_unfinished_command()) {
     state_machine.get_application().resume_command();
   }
@@ -67,7 +67,7 @@ Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_mach
   if (!*checkpoint) {
     return follow_log(disk, {}, state_machine, should_apply);
   }
-  const auto image = CheckpointImage::from_file(std::move(**checkpoint));
+  const CheckpointImage image{std::move((*checkpoint)->payload)};
   if (state_machine != nullptr) {
     KESTREL_RETURN_IF_ERROR(image.check_support(*state_machine));
     image.load_into(*state_machine);
@@ -104,11 +104,7 @@ Result<std::uint64_t> find_oldest_replay_index(DiskReader& disk) {
 Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine,
                            const IndexPredicate& should_apply, std::uint64_t max_checkpoint_index) {
   return follow_stored_state(disk, &state_machine, should_apply, max_checkpoint_index)
-      .map([&](const LogCursor& end) {
-        if (end.is_v1()) {
-          state_machine.upgrade_state();
-        }
-      });
+      .map([](const LogCursor& /*end*/) {});
 }
 
 }  // namespace kestrel

@@ -15,7 +15,7 @@ namespace kestrel {
 /// Returns the lowest `max_checkpoint_index` with which a replay still reaches that position.
 [[nodiscard]] Result<std::uint64_t> find_oldest_replay_index(DiskReader& disk);
 
-/// Leaves `state_machine` in the current format, with no unfinished command. If `should_apply` is
+/// Leaves `state_machine` with no unfinished command. If `should_apply` is
 /// set, the replay ends before the first index that it refuses.
 [[nodiscard]] Result<> replay_stored_log(
     DiskReader& disk, StateMachine& state_machine,

@@ -78,16 +78,6 @@ Result<std::optional<LogScanner>> LogScanner::open(DiskReader& disk, std::uint64
   auto first_indexes = kSegmentNames.list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(first_indexes);
   LogScanner scanner{disk};
-  if (first_indexes->empty()) {
-    auto v1_reader = V1LogReader::open(disk, index);
-    KESTREL_RETURN_IF_ERROR(v1_reader);
-    if (!*v1_reader) {
-      return std::nullopt;
-    }
-    scanner.v1_reader_ = std::move(*v1_reader);
-    scanner.cursor_ = scanner.v1_reader_->get_cursor();
-    return scanner;
-  }
   // The earlier segments from newest to oldest, and then the later ones.
   std::reverse(first_indexes->begin(),
                std::ranges::partition_point(
@@ -130,9 +120,6 @@ Result<bool> LogScanner::open_segment(std::uint64_t first_index, const LogCursor
 
 Result<Bytes> LogScanner::read_block() {
   corruption_.reset();
-  if (v1_reader_) {
-    return read_v1_block();
-  }
   if (const Bytes entries = read_entries(); !entries.empty()) {
     return entries;
   }
@@ -167,23 +154,9 @@ Bytes LogScanner::read_entries() {
   return take_intact_entries(Bytes{buffer_}.first(size.value_or(0)), cursor_);
 }
 
-Result<Bytes> LogScanner::read_v1_block() {
-  auto entries = v1_reader_->read_segment();
-  KESTREL_RETURN_IF_ERROR(entries);
-  buffer_ = std::move(*entries);
-  cursor_ = v1_reader_->get_cursor();
-  if (buffer_.empty()) {
-    corruption_ = v1_reader_->get_corruption();
-  }
-  return buffer_;
-}
-
 Result<> LogScanner::check_end() {
   if (corruption_) {
     return tl::unexpected{*corruption_};
-  }
-  if (v1_reader_) {
-    return {};
   }
   const auto first_indexes = kSegmentNames.list_numbers(*disk_);
   KESTREL_RETURN_IF_ERROR(first_indexes);
@@ -203,9 +176,6 @@ Result<> LogScanner::check_end() {
 }
 
 Result<> LogScanner::rewind(const LogCursor& cursor) {
-  if (v1_reader_) {
-    return {};  // Its files no longer change.
-  }
   while (segments_.back().offset > cursor.offset) {
     segments_.pop_back();
   }

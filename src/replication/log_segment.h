@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "replication/log_entry.h"
-#include "replication/v1_log_reader.h"
 #include "storage/disk.h"
 #include "storage/file_name.h"
 
@@ -27,8 +26,7 @@ inline constexpr FileNamePattern kSegmentNames{"log", "entries"};
 /// Removes the segments that start after entry `index`, newest first.
 [[nodiscard]] Result<> remove_segments_from(Disk& disk, std::uint64_t index);
 
-/// Reads a log's intact entries in order. Another process may be appending to it. A log of format 1
-/// that has not been imported yet is converted while it is read.
+/// Reads a log's intact entries in order. Another process may be appending to it.
 class LogScanner {
  public:
   /// Starts with the last segment that starts at or before the end of entry `index`, or else with
@@ -56,7 +54,6 @@ class LogScanner {
 
   [[nodiscard]] Result<bool> open_segment(std::uint64_t first_index, const LogCursor* expected);
   [[nodiscard]] Bytes read_entries();
-  [[nodiscard]] Result<Bytes> read_v1_block();
 
   DiskReader* disk_;
   FilePointer file_;
@@ -64,7 +61,6 @@ class LogScanner {
   LogCursor cursor_;
   ByteBuffer buffer_;
   std::optional<Error> corruption_;
-  std::optional<V1LogReader> v1_reader_;
 };
 
 struct SegmentWrite {

@@ -21,7 +21,7 @@ class PrivateMapping final : public MarkerMapping {
 }  // namespace
 
 Result<> Marker::open(std::size_t extent_size) {
-  static_assert(sizeof(Header) <= kMarkerHeaderSize && offsetof(Header, v1_records) == 64);
+  static_assert(sizeof(Header) <= kMarkerHeaderSize && offsetof(Header, reserved_records) == 64);
   static_assert(kMarkerHeaderSize + kMaxSlotCount * (kMaxExtentSize + kMaxEntrySize) <=
                 kMaxMarkerSize);
   configured_extent_size_ = extent_size;
@@ -143,10 +143,8 @@ Bytes Marker::read_record(Bytes file) {
     return {};
   }
   const Header& header = *reinterpret_cast<const Header*>(file.data());
-  const bool is_v1 = header.version == 1;
-  const RecordSlot& slot =
-      is_v1 ? header.v1_records[header.v1_write_count % 2] : header.record.read();
-  const bool is_valid = is_v1 || header.version == kReplicationFormatVersion;
+  const RecordSlot& slot = header.record.read();
+  const bool is_valid = header.version == kReplicationFormatVersion;
   return is_valid && slot.size <= kMaxRecordSize ? Bytes{slot.bytes}.first(slot.size) : Bytes{};
 }
 

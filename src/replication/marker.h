@@ -57,7 +57,7 @@ class Marker {
   [[nodiscard]] static Bytes read_record(Bytes file);
   void write_record(Bytes record);
 
-  /// Returns std::nullopt if the marker is not valid, or of format 1.
+  /// Returns std::nullopt if the marker is not valid.
   [[nodiscard]] std::optional<UnsyncedRange> read_unsynced_range() const {
     return read_unsynced_range(mapping_->get_bytes());
   }
@@ -66,7 +66,7 @@ class Marker {
     return copy_unsynced_bytes(mapping_->get_bytes());
   }
   /// Returns the end of the log from a copy of a marker's whole `file`, or std::nullopt if the
-  /// marker is not valid, corrupt, or of format 1.
+  /// marker is not valid, or corrupt.
   [[nodiscard]] static std::optional<LogPosition> read_last_position(Bytes file);
   void set_synced_cursor(const LogCursor& cursor) { header_->synced_cursor.write(cursor); }
   void set_end_offset(std::uint64_t offset) {
@@ -131,9 +131,9 @@ class Marker {
 
   struct Header {
     std::atomic<std::uint32_t> version;  // 0 until the marker is valid.
-    std::uint32_t v1_write_count;
+    std::uint32_t padding;
     std::array<std::byte, 56> boot_id;  // Belongs to Disk::map_marker.
-    std::array<RecordSlot, 2> v1_records;
+    std::array<RecordSlot, 2> reserved_records;
     std::atomic<std::uint64_t> end_offset;
     std::uint64_t extent_size;
     DoubleBuffer<LogCursor> synced_cursor;

@@ -16,26 +16,18 @@ std::size_t compute_extent_size(const ReplicationConfig& config) {
 
 }  // namespace
 
-Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint, std::uint64_t fallback_index) {
-  pending_scan_ = {checkpoint != nullptr ? checkpoint->get_cursor() : LogCursor{}, fallback_index};
+Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint) {
+  const LogCursor base = checkpoint != nullptr ? checkpoint->get_cursor() : LogCursor{};
   if (checkpoint != nullptr) {
     set_base(*checkpoint);
   }
   KESTREL_RETURN_IF_ERROR(marker_.open(compute_extent_size(group_.config)));
-  const Result<> result = run_pending_scan();
-  return has_import_write_failed_ ? Result<>{} : result;
-}
-
-Result<> ReplicatedLog::run_pending_scan() {
-  const LogCursor base = pending_scan_->checkpoint;
-  const auto v1_corruption = import_v1_log(base, pending_scan_->fallback_index);
-  KESTREL_RETURN_IF_ERROR(v1_corruption);
   const auto recovery = store_.scan(base, state_.has_current_marker(),
                                     [this](const LogCursor& cursor) { on_context(cursor); });
   KESTREL_RETURN_IF_ERROR(recovery);
   KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(get_tail()));
 
-  const auto& corruption = recovery->corruption ? recovery->corruption : *v1_corruption;
+  const auto& corruption = recovery->corruption;
   if (corruption) {
     group_.metrics.corruptions.add();
     spdlog::error("{}: discarding the log after index {}: {}", group_.name, get_last_index(),
@@ -46,7 +38,6 @@ Result<> ReplicatedLog::run_pending_scan() {
   if (state_.has_foreign_marker()) {
     foreign_marker_ = marker_.detach_file();
   }
-  pending_scan_.reset();
   return {};
 }
 
@@ -59,9 +50,6 @@ void ReplicatedLog::poll() {
 }
 
 Result<> ReplicatedLog::finish_recovery() {
-  if (pending_scan_) {
-    KESTREL_RETURN_IF_ERROR(run_pending_scan());
-  }
   // A loss is recorded before its evidence is removed, and a whole log only after it is synced.
   if (!state_.is_voter()) {
     KESTREL_RETURN_IF_ERROR(state_.replace_file());
@@ -69,50 +57,6 @@ Result<> ReplicatedLog::finish_recovery() {
   KESTREL_RETURN_IF_ERROR(store_.finish_recovery());
   if (state_.is_voter()) {
     KESTREL_RETURN_IF_ERROR(state_.replace_file());
-  }
-  return remove_v1_log();
-}
-
-/// Returns the corruption at which that log ended, if any. Until the state file is upgraded, which
-/// precedes any new entry, each start repeats this from the unchanged files of format 1.
-Result<std::optional<Error>> ReplicatedLog::import_v1_log(const LogCursor& checkpoint,
-                                                          std::uint64_t fallback_index) {
-  if (state_.is_upgraded()) {
-    return std::nullopt;
-  }
-  auto reader = V1LogReader::open(disk_, fallback_index);
-  KESTREL_RETURN_IF_ERROR(reader);
-  if (!*reader) {
-    return std::nullopt;
-  }
-  SegmentWrite request{.segment = (*reader)->get_cursor(), .is_rewind = true, .should_sync = true};
-  if (request.segment.index == checkpoint.index) {
-    request.segment = checkpoint;  // Supplies the view.
-  }
-  const auto check_write = [this](Result<> result) {
-    has_import_write_failed_ = !result;
-    return result;
-  };
-  KESTREL_RETURN_IF_ERROR(check_write(remove_segments_from(disk_, 0)));
-  SegmentWriter writer{disk_, false};
-  for (bool has_entries = true; has_entries; request.is_rewind = false) {
-    const auto entries = (*reader)->read_segment();
-    KESTREL_RETURN_IF_ERROR(entries);
-    request.parts[0] = *entries;
-    KESTREL_RETURN_IF_ERROR(check_write(writer.write(request)));
-    request.offset += entries->size();
-    has_entries = !entries->empty();
-  }
-  spdlog::info("{}: imported the log of format 1 through index {}", group_.name,
-               (*reader)->get_cursor().index);
-  return (*reader)->get_corruption();
-}
-
-Result<> ReplicatedLog::remove_v1_log() {
-  const auto numbers = kV1SegmentNames.list_numbers(disk_);
-  KESTREL_RETURN_IF_ERROR(numbers);
-  for (const std::uint64_t number : *numbers) {
-    KESTREL_RETURN_IF_ERROR(disk_.unlink_file(kV1SegmentNames.format_name(number)));
   }
   return {};
 }

@@ -18,12 +18,10 @@ namespace kestrel::replication {
 class ReplicatedLog {
  public:
   ReplicatedLog(GroupContext& group, Disk& disk, Marker& marker, DurableState& state)
-      : group_{group}, disk_{disk}, marker_{marker}, state_{state}, store_{group, disk, marker} {}
+      : group_{group}, marker_{marker}, state_{state}, store_{group, disk, marker} {}
 
-  /// Imports a log of format 1 from `fallback_index` on, and verifies the entries after
-  /// `checkpoint`, which may be null. Blocks. If the import cannot write, it leaves both to
-  /// finish_recovery.
-  [[nodiscard]] Result<> scan(const CheckpointImage* checkpoint, std::uint64_t fallback_index);
+  /// Verifies the entries after `checkpoint`, which may be null. Blocks.
+  [[nodiscard]] Result<> scan(const CheckpointImage* checkpoint);
   /// Records the result, and only then removes invalid entries. Blocks. May be repeated.
   [[nodiscard]] Result<> finish_recovery();
   /// Starts and collects writes.
@@ -44,7 +42,7 @@ class ReplicatedLog {
   [[nodiscard]] Duration get_min_tail_age() const {
     return tail_age_.get_min_age(get_last_position(), group_.now.monotonic);
   }
-  /// `index` is at most the last index. The view of a trimmed entry of format 1 may be too low.
+  /// `index` is at most the last index. An entry from before a migration has view 0.
   [[nodiscard]] LogPosition get_position(std::uint64_t index) const;
   /// The first entry of each view, also of those that are trimmed.
   [[nodiscard]] std::span<const LogPosition> get_view_starts() const { return view_starts_; }
@@ -106,31 +104,19 @@ class ReplicatedLog {
   void trim_prefix(std::uint64_t index);
 
  private:
-  struct PendingScan {
-    LogCursor checkpoint;
-    std::uint64_t fallback_index = 0;
-  };
-
-  [[nodiscard]] Result<> run_pending_scan();
   [[nodiscard]] std::uint64_t get_urgent_sync_index() const {
     return group_.is_fsync() ? UINT64_MAX : requested_sync_index_;
   }
-  [[nodiscard]] Result<std::optional<Error>> import_v1_log(const LogCursor& checkpoint,
-                                                           std::uint64_t fallback_index);
-  [[nodiscard]] Result<> remove_v1_log();
   void set_base(const CheckpointImage& checkpoint);
   void commit_entry(const StoredEntry& entry);
   void on_context(const LogCursor& cursor);
 
   GroupContext& group_;
-  Disk& disk_;
   Marker& marker_;
   DurableState& state_;
   LogStore store_;
   TailAge tail_age_;
-  std::optional<PendingScan> pending_scan_;
   MarkerPointer foreign_marker_;  // Stays unchanged until this replica is a voter.
-  bool has_import_write_failed_ = false;
   std::vector<LogPosition> view_starts_{LogPosition{}};
   std::uint64_t base_index_ = 0;
   std::uint64_t commit_index_ = 0;

@@ -102,12 +102,6 @@ class StateMachine {
   /// Replaces the whole state with `checkpoint`, which has passed check_state.
   virtual void load_state(Bytes checkpoint) = 0;
 
-  /// Log format 1 has rules of its own. These replace load_state and apply_command for its data.
-  virtual void load_v1_state(Bytes checkpoint) = 0;
-  virtual void apply_v1_command(Bytes command, WallTime time) = 0;
-  /// Converts the result of those two calls, before the first command of the current format.
-  virtual void upgrade_state() = 0;
-
  private:
   Application& application_;
 };

@@ -155,11 +155,4 @@ void AccountGrants::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kLoginRecords, login_records_);
 }
 
-void AccountGrants::clear_state() {
-  last_logins_ = {};
-  client_tokens_ = {};
-  session_epochs_ = {};
-  login_records_ = {};
-}
-
 }  // namespace kestrel

@@ -31,7 +31,6 @@ class AccountGrants {
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  void clear_state();
 
  private:
   /// Gives the account to a login that its predecessor does not exclude. Sets no `ordinal`.

@@ -49,9 +49,6 @@ class AdminActions {
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint) {
-    load_fields(checkpoint, market_sequence_, kill_sequence_);
-  }
 
  private:
   struct PendingKill {

@@ -184,20 +184,6 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
                         actions_.get_retained_credits());
 }
 
-void AdminProcessor::load_v1_state(Bytes& checkpoint) {
-  state_.set_converted_engine_count(commands_.load_v1_state(checkpoint));
-  withdrawals_.load_v1_state(checkpoint);
-  actions_.load_v1_state(checkpoint);
-  std::uint64_t batch_count = 0;
-  load_field(checkpoint, batch_count);
-  for (; batch_count > 0; --batch_count) {  // An upgrade closes their channels.
-    NodeId peer;
-    std::vector<std::array<std::byte, 80>> dropped_batch;
-    load_fields(checkpoint, peer, dropped_batch);
-  }
-  request_log_.load_v1_state(checkpoint);
-}
-
 void AdminProcessor::hash_part(std::size_t index) {
   const auto bytes = get_hashed_bytes(active_->batch[index]);
   XXH3_64bits_update(hash_state_.get(), bytes.data(), bytes.size());

@@ -52,7 +52,6 @@ class AdminProcessor {
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint);
 
  private:
   using Batch = SnapshotVector<AdminRequest>;

@@ -94,19 +94,6 @@ void EngineCommands::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, sent_sequences_, applied_sequences_, pending_replies_);
 }
 
-std::size_t EngineCommands::load_v1_state(Bytes& checkpoint) {
-  std::vector<Sequence> applied_sequences;
-  std::vector<Sequence> sent_sequences;
-  std::vector<std::array<std::byte, 40>> dropped_replies;
-  load_fields(checkpoint, applied_sequences, sent_sequences, dropped_replies);
-  for (std::size_t index = 0; index < sent_sequences.size(); ++index) {
-    applied_sequences_.at(index) = applied_sequences.at(index);
-    sent_sequences_.at(index) = sent_sequences[index];
-  }
-  pending_replies_.clear();
-  return sent_sequences.size();
-}
-
 EngineMask EngineCommands::select_unconfirmed_engines(Sequence sequence, EngineMask engines) const {
   EngineMask unconfirmed_engines = 0;
   visit_engines(engines, [&](int index) {

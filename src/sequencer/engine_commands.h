@@ -37,8 +37,6 @@ class EngineCommands {
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  /// Returns the engine count. The replies are dropped, because an upgrade closes their channels.
-  [[nodiscard]] std::size_t load_v1_state(Bytes& checkpoint);
 
  private:
   struct PendingReply {

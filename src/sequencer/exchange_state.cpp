@@ -58,31 +58,6 @@ void ExchangeState::load_state(Bytes& checkpoint) {
   }
 }
 
-void ExchangeState::load_v1_state(Bytes& checkpoint) {
-  MarketState market;
-  std::vector<Instrument> instruments;
-  load_fields(checkpoint, last_sequence_, market.day_number, market.phase, instruments);
-  ledgers_.load_v1_state(checkpoint);
-  clear_reference_events();
-  apply_reference_event(make_event(EventType::kMarketChanged, kNoAccount, market));
-  for (const Instrument& instrument : instruments) {
-    apply_reference_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
-  }
-  std::uint64_t login_count = 0;
-  load_field(checkpoint, login_count);
-  for (; login_count > 0; --login_count) {
-    Login login;
-    load_fields(checkpoint, login.credential, login.account_ids);
-    add_login(login);
-  }
-}
-
-void ExchangeState::set_converted_engine_count(std::size_t engine_count) {
-  MarketState market = get_market();
-  market.engine_count = static_cast<std::uint8_t>(engine_count);
-  apply_reference_event(make_event(EventType::kMarketChanged, kNoAccount, market));
-}
-
 void ExchangeState::apply_reference_event(const StreamEvent& event) {
   reference_data_.apply_event(event);
   const auto [entry, is_new] =

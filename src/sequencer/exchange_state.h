@@ -61,9 +61,6 @@ class ExchangeState {
   }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint);
-  /// Completes load_v1_state: that format has the engine count in a later part.
-  void set_converted_engine_count(std::size_t engine_count);
 
  private:
   void apply_reference_event(const StreamEvent& event);

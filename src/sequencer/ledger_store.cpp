@@ -96,24 +96,6 @@ void LedgerStore::load_state(Bytes& checkpoint) {
   }
 }
 
-void LedgerStore::load_v1_state(Bytes& checkpoint) {
-  struct V1ChainHead {
-    Money filled;
-    std::uint64_t packed_link = 0;
-  };
-  std::vector<V1ChainHead> heads;
-  std::vector<V1AccountLedger> ledgers;
-  load_fields(checkpoint, heads, ledgers);
-  indexes_ = {};
-  heads_.clear();
-  ledgers_.clear();
-  firm_ids_.clear();
-  for (std::size_t index = 0; index < ledgers.size(); ++index) {
-    add_ledger(convert_ledger(ledgers[index]));
-    heads_[index] = {heads.at(index).filled, heads.at(index).packed_link};
-  }
-}
-
 void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {
   AccountLedger ledger = get_ledger(index);
   event.previous_sequence = ledger.last_sequence;

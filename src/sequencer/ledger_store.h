@@ -76,7 +76,6 @@ class LedgerStore {
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint);
 
  private:
   struct ChainHead {

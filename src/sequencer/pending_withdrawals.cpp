@@ -117,12 +117,6 @@ const PendingWithdrawal* PendingWithdrawals::find_withdrawal(RequestId request_i
   return entry == withdrawals_.end() ? nullptr : &*entry;
 }
 
-void PendingWithdrawals::load_v1_state(Bytes& checkpoint) {
-  std::vector<std::array<std::byte, 88>> dropped_withdrawals;
-  load_field(checkpoint, dropped_withdrawals);
-  withdrawals_.clear();
-}
-
 std::optional<NodeId> PendingWithdrawals::select_gateway(GatewayId owner) {
   std::optional<NodeId> gateway;
   for (const auto& [peer, channel] : channels_.get_channels()) {

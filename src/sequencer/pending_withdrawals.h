@@ -40,8 +40,6 @@ class PendingWithdrawals {
 
   void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, withdrawals_); }
   void load_state(Bytes& checkpoint) { load_field(checkpoint, withdrawals_); }
-  /// Drops them all, because an upgrade closes the gateways' channels.
-  void load_v1_state(Bytes& checkpoint);
 
  private:
   void send_request(PendingWithdrawal withdrawal, NodeId gateway, bool is_forwarded);

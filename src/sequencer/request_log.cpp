@@ -120,16 +120,6 @@ void RequestLog::load_state(Bytes& checkpoint) {
   }
 }
 
-void RequestLog::load_v1_state(Bytes& checkpoint) {
-  std::uint64_t oldest_index = 0;  // Not needed: no converted outcome expires.
-  std::vector<V1CompletedRequest> requests;
-  *this = RequestLog{Genesis{}, capacity_};
-  load_fields(checkpoint, oldest_index, requests, filter_words_);
-  for (const V1CompletedRequest& request : requests) {
-    add_request(request.convert_request());
-  }
-}
-
 std::optional<std::uint64_t> RequestLog::find_reusable_slot(Date date) const {
   if (dated_slots_.size() == 0) {
     return std::nullopt;

@@ -46,7 +46,6 @@ class RequestLog {
   [[nodiscard]] std::size_t get_state_size() const;
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint);
 
  private:
   using Key = std::pair<RequestId, std::uint64_t>;

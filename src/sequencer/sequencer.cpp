@@ -102,14 +102,6 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
 }
 
-void Sequencer::load_v1_state(Bytes& checkpoint) {
-  state_.load_v1_state(checkpoint);
-  grants_.clear_state();
-  suspended_owners_.load_state(checkpoint);
-  admin_.load_v1_state(checkpoint);
-  send_market_data_to_engines();
-}
-
 void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& transport) const {
   Bytes payload = datagram.payload;
   const auto request = consume_value<OutcomeRequest>(payload);
@@ -187,21 +179,6 @@ void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {
 
 void Sequencer::on_message(NodeId engine, const UsageReport& report) {
   admin_.on_usage_report(engine, report);
-}
-
-// An engine's state of version 1 has no bands and no day number. Sequence 0 needs no confirmation.
-void Sequencer::send_market_data_to_engines() {
-  const auto send_event = [&](EngineId engine_id, EventType type, const auto& body) {
-    channels_.send_message(make_engine_node(engine_id),
-                           EngineCommand{.event = make_event(type, kNoAccount, body)});
-  };
-  for (const Instrument& instrument : state_.get_reference_data().get_instruments()) {
-    send_event(instrument.engine_id, EventType::kInstrumentChanged, instrument);
-  }
-  const MarketState market = state_.get_market();
-  for (std::uint8_t index = 0; index < market.engine_count; ++index) {
-    send_event(EngineId{index}, EventType::kMarketChanged, market);
-  }
 }
 
 void Sequencer::on_trade(const Trade& trade) {

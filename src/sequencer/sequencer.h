@@ -31,7 +31,6 @@ class Sequencer final : public Service {
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
-  void load_v1_state(Bytes& checkpoint) override;
   [[nodiscard]] std::size_t estimate_state_size() const override {
     return state_.get_state_size() + admin_.get_state_size();
   }
@@ -57,7 +56,6 @@ class Sequencer final : public Service {
   void on_message(NodeId engine, const CommandApplied& confirmation);
   void on_message(NodeId engine, const UsageReport& report);
   void on_message(NodeId /*engine*/, const Trade& trade) { on_trade(trade); }
-  void send_market_data_to_engines();
   void on_trade(const Trade& trade);
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   void publish_reports();

@@ -97,18 +97,6 @@ void SequencerNode::load_state(Bytes& checkpoint) {
   load_section(checkpoint, SectionTag::kStream, *stream_server_);
 }
 
-void SequencerNode::on_v1_events(Bytes events) {
-  while (const auto event = consume_value<StreamEvent>(events)) {
-    stream_server_->append_events({&*event, 1});
-  }
-  report_errors();
-}
-
-void SequencerNode::load_v1_state(Bytes& checkpoint) {
-  sequencer_.load_v1_state(checkpoint);
-  stream_server_->load_v1_state(checkpoint);
-}
-
 // A checkpoint lets the log be trimmed, after which no replay can rebuild the events before it.
 bool SequencerNode::is_checkpoint_releasable() {
   return stream_server_->release_checkpoint(checkpoint_sequence_);

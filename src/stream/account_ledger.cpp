@@ -85,12 +85,6 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
   }
 }
 
-AccountLedger convert_ledger(const V1AccountLedger& stored_ledger) {
-  AccountLedger ledger;
-  std::ranges::copy(stored_ledger, std::as_writable_bytes(std::span{&ledger, 1}).begin());
-  return ledger;
-}
-
 AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation) {
   AccountLedger ledger{.balance = account.balance,
                        .filled = account.filled,

@@ -56,14 +56,6 @@ struct AccountLedger {
 };
 static_assert(WireValue<AccountLedger> && offsetof(AccountLedger, epoch) == 64);
 
-/// The ledger of the first release is a prefix of AccountLedger.
-using V1AccountLedger = std::array<std::byte, offsetof(AccountLedger, carried_position)>;
-static_assert(sizeof(V1AccountLedger) == 136);
-
-/// The new fields get their defaults. No event of the first release changes them, so ledgers that
-/// were converted at different sequences agree.
-[[nodiscard]] AccountLedger convert_ledger(const V1AccountLedger& stored_ledger);
-
 /// Returns the ledger before the account's first event. For an account that kAccountCreated is
 /// about to create, only `account.id` is set.
 [[nodiscard]] AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation);

@@ -72,6 +72,8 @@ def test_node_refuses_old_data_until_it_is_migrated_and_the_originals_stay(clust
     assert "No directory has data" in run_kestrel("migrate", cluster.directory).stdout
     cluster.start_nodes()
     check_stored_state(cluster, stored_state)
+    for node in cluster.get_nodes("account-service"):
+        assert not [message for message in node.read_log_messages() if "ignoring" in message]
 
 
 @pytest.mark.parametrize("formats", ["both formats"])

@@ -9,7 +9,9 @@ from kestrel_client.messages import AccountQuery, AccountQueryResponse, Executed
 from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session, send_login
-from support.stored_data import check_stored_state, check_trades, extract_cluster, load_expected_state
+from support.stored_data import (
+    check_stored_state, check_trades, extract_cluster, load_expected_state,
+)
 from support.waiting import wait_until
 
 

@@ -3,6 +3,7 @@
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "fuzz/fuzz_target.h"
+#include "migrate/v1_journal_reader.h"
 #include "replication/committed_log_reader.h"
 #include "replication/replicated_log.h"
 #include "storage/checksummed_file.h"
@@ -27,7 +28,7 @@ class RecoveredLog {
       while (reader->read_next_entry().value_or(std::nullopt)) {
       }
     }
-    is_open = state_.load_file() && log.scan(nullptr, 0) && log.finish_recovery();
+    is_open = state_.load_file() && log.scan(nullptr) && log.finish_recovery();
   }
 
   MemoryDisk disk;
@@ -98,6 +99,11 @@ void run_trade_journal(Bytes input) {
   }
   MemoryDisk disk;
   disk.restore_image(image);
+  V1JournalReader v1_reader{disk, list_trade_file_names()};
+  std::vector<StreamEvent> v1_events;
+  std::ignore =
+      v1_reader.read_events(v1_reader.find_next_sequence(Sequence{}), SIZE_MAX, v1_events);
+  std::ignore = v1_reader.find_last_sequence(get_generation_range(0));
   auto reader = TradeJournalReader::open(disk, 0).value();
   const Sequence last = reader.get_last_sequence();
   AccountLookup{AccountId{1}, {Sequence{}, last}}.read_events(reader);

@@ -14,7 +14,7 @@ class PosixLog {
   PosixLog(const std::filesystem::path& directory, const ClusterConfig& config)
       : group_{{make_sequencer_node(), 1, config, genesis_, transport_, metrics_}},
         disk_{open_posix_disk(directory / "data", directory / "marker").value()} {
-    EXPECT_TRUE(state_.load_file() && log.scan(nullptr, 0) && log.finish_recovery());
+    EXPECT_TRUE(state_.load_file() && log.scan(nullptr) && log.finish_recovery());
   }
 
   void append_entry() {

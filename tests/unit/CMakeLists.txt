@@ -21,5 +21,6 @@ target_link_libraries(gateway_test PRIVATE kestrel_accounts kestrel_engine kestr
 
 target_link_libraries(io_test PRIVATE kestrel_client)
 
-# The converter reads what the frozen sequencer has saved.
-target_link_libraries(sequencer_test PRIVATE kestrel_legacy)
+# These tests start from converted state of format 1.
+target_link_libraries(channel_test PRIVATE kestrel_migrate)
+target_link_libraries(engine_test PRIVATE kestrel_migrate)

@@ -20,7 +20,7 @@ std::optional<DurableState::Record> find_record(const std::filesystem::path& dir
       .value_or(std::nullopt);
 }
 
-/// Files of format 1 have no id, which `stored_id` shows as 0.
+/// Empty files have no id, which `stored_id` shows as 0.
 Result<> check_genesis_id(std::uint64_t stored_id, const Genesis& genesis) {
   if (stored_id != 0 && stored_id != genesis.id) {
     return make_error(
@@ -96,7 +96,7 @@ Result<LogPosition> read_log_position(DiskReader& disk, const Genesis& genesis) 
   KESTREL_RETURN_IF_ERROR(check_genesis_id(*record ? (*record)->genesis_id : 0, genesis));
   const auto end = find_last_stored_cursor(disk);
   KESTREL_RETURN_IF_ERROR(end);
-  KESTREL_RETURN_IF_ERROR(check_genesis_id(end->is_v1() ? 0 : end->context.genesis_id, genesis));
+  KESTREL_RETURN_IF_ERROR(check_genesis_id(end->context.genesis_id, genesis));
   return end->get_position();
 }
 

@@ -3,8 +3,6 @@
 #include "channel/channel_command.h"
 #include "inspection/message_json.h"
 #include "inspection/trade_inspection.h"
-#include "legacy/v1/message_type.h"
-#include "legacy/v1_command_reader.h"
 #include "replication/committed_log_reader.h"
 #include "wire/message_type.h"
 
@@ -49,11 +47,11 @@ struct EntryVisitor {
     return !account_id || references_account(fields, *account_id) ? visit_row(row) : Result<>{};
   }
 
-  Result<> visit_messages(NodeId peer, Bytes messages, Bytes (*consume)(Bytes&),
-                          Json (*describe)(Bytes)) const {
-    for (Bytes message = consume(messages); !message.empty(); message = consume(messages)) {
+  Result<> visit_messages(NodeId peer, Bytes messages) const {
+    for (Bytes message = consume_message(messages); !message.empty();
+         message = consume_message(messages)) {
       if (!account_id || contains_account_id(message, *account_id)) {
-        KESTREL_RETURN_IF_ERROR(visit_fields(peer, describe(message)));
+        KESTREL_RETURN_IF_ERROR(visit_fields(peer, describe_message(message)));
       }
     }
     return {};
@@ -63,9 +61,7 @@ struct EntryVisitor {
     const NodeId peer = get_command_peer(command.tag);
     switch (get_command_type(command.tag)) {
       case CommandType::kMessages:
-        return visit_messages(
-            peer, command.body, [](Bytes& messages) { return consume_message(messages); },
-            describe_message);
+        return visit_messages(peer, command.body);
       case CommandType::kOpen:
         return visit_fields(peer, {{"type", "channel_opened"}});
       case CommandType::kClose:
@@ -75,14 +71,6 @@ struct EntryVisitor {
       default:
         return {};
     }
-  }
-
-  Result<> visit_v1_delivery(const V1CommandReader::Delivery& delivery) const {
-    if (delivery.is_closed) {
-      return visit_fields(delivery.peer, {{"type", "channel_closed"}});
-    }
-    return visit_messages(delivery.peer, delivery.messages, v1::consume_message,
-                          describe_v1_message);
   }
 
   std::uint64_t index = 0;
@@ -133,9 +121,7 @@ Result<TrimPoint> visit_log_messages(DiskReader& disk, const JournalSelection& s
   KESTREL_RETURN_IF_ERROR(range);
   auto log = CommittedLogReader::open(disk);
   KESTREL_RETURN_IF_ERROR(log);
-  // Entries of format 1 before the selection determine which later segments are duplicates.
   log->seek_to_index(log->get_first_index());
-  V1CommandReader v1_reader{log->get_first_index()};
   while (log->get_next_index() <= range->second) {
     const auto result = log->read_next_entry();
     KESTREL_RETURN_IF_ERROR(result);
@@ -145,14 +131,8 @@ Result<TrimPoint> visit_log_messages(DiskReader& disk, const JournalSelection& s
     const LogEntry& entry = **result;
     const EntryVisitor visitor{entry.index, entry.view, entry.time.wall, selection.account_id,
                                visit_row};
-    const bool is_selected = entry.index >= range->first;
-    if (entry.kind == EntryKind::kCommand && is_selected) {
+    if (entry.kind == EntryKind::kCommand && entry.index >= range->first) {
       KESTREL_RETURN_IF_ERROR(visitor.visit_command(entry.command));
-    }
-    Bytes commands = entry.kind == EntryKind::kV1Commands ? entry.command.body : Bytes{};
-    while (const auto command = consume_v1_command(commands)) {
-      const auto delivery = v1_reader.read_command(*command);
-      KESTREL_RETURN_IF_ERROR(is_selected ? visitor.visit_v1_delivery(delivery) : Result<>{});
     }
   }
   return !selection.first && range->first > 1 ? TrimPoint{range->first} : std::nullopt;

@@ -1,8 +1,6 @@
 #include "inspection/message_json.h"
 
 #include "core/decimal.h"
-#include "legacy/v1/order_messages.h"
-#include "legacy/v1/sequencer_messages.h"
 #include "wire/message_routes.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
@@ -20,14 +18,6 @@ Json describe_fenced_request(const char* type_name, const auto& request, const J
   return result;
 }
 
-bool is_immediate_or_cancel(const auto& request) {
-  if constexpr (requires { request.time_in_force; }) {
-    return request.time_in_force != v1::TimeInForce::kDay;
-  } else {
-    return request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel;
-  }
-}
-
 Json describe_order(const char* type_name, const auto& request) {
   return describe_fenced_request(
       type_name, request,
@@ -35,7 +25,8 @@ Json describe_order(const char* type_name, const auto& request) {
        {"quantity", request.quantity},
        {"price", format_price(request.price)},
        {"reserve_price", format_price(request.reserve_price)},
-       {"time_in_force", is_immediate_or_cancel(request) ? "ioc" : "day"}});
+       {"time_in_force",
+        request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel ? "ioc" : "day"}});
 }
 
 Json describe_fields(const EnterRequest& request) {
@@ -49,24 +40,14 @@ Json describe_fields(const SupersededEnterRequest& request) {
   return describe_fields(request.convert_request());
 }
 
-Json describe_fields(const v1::EnterRequest& request) {
-  Json result = describe_order("enter", request);
-  result["side"] = get_side_name(static_cast<Side>(request.side));
-  result["instrument_id"] = request.instrument_id;
-  return result;
-}
-
-template <typename Message, typename Current, typename V1>
-concept AnyVersion = std::same_as<Message, Current> || std::same_as<Message, V1>;
-
-Json describe_fields(const AnyVersion<ReplaceRequest, v1::ReplaceRequest> auto& request) {
+Json describe_fields(const ReplaceRequest& request) {
   Json result = describe_order("replace", request);
   result["original_order_id"] = request.original_order_id;
   result["additional_reserved"] = format_money(request.additional_reserved);
   return result;
 }
 
-Json describe_fields(const AnyVersion<CancelRequest, v1::CancelRequest> auto& request) {
+Json describe_fields(const CancelRequest& request) {
   return describe_fenced_request("cancel", request,
                                  {{"order_id", request.order_id}, {"quantity", request.quantity}});
 }
@@ -171,23 +152,17 @@ Json describe_fields(const LoginAcquireRequest& request) {
 
 Json describe_fields(const TokenAcquireRequest& request) { return describe_fields(request.login); }
 
-Json describe_fields(const AnyVersion<WithdrawalDecision, v1::WithdrawalDecision> auto& decision) {
-  return describe_fenced_request(
-      "withdrawal_decision", decision,
-      {{"request_key", format_request_key(static_cast<RequestId>(decision.request_id))},
-       {"amount", format_money(decision.amount)},
-       {"status", describe_status(static_cast<RequestStatus>(decision.status))}});
+Json describe_fields(const WithdrawalDecision& decision) {
+  return describe_fenced_request("withdrawal_decision", decision,
+                                 {{"request_key", format_request_key(decision.request_id)},
+                                  {"amount", format_money(decision.amount)},
+                                  {"status", describe_status(decision.status)}});
 }
 
-StreamEvent convert_event(const RequestedEvent& event) { return event; }
-StreamEvent convert_event(const v1::StreamEvent& event) {
-  return std::bit_cast<StreamEvent>(event);
-}
-
-Json describe_fields(const AnyVersion<AdminRequest, v1::AdminRequest> auto& request) {
+Json describe_fields(const AdminRequest& request) {
   return {{"type", "admin_request"},
-          {"request_key", format_request_key(static_cast<RequestId>(request.request_id))},
-          {"event", describe_event(convert_event(request.event))}};
+          {"request_key", format_request_key(request.request_id)},
+          {"event", describe_event(request.event)}};
 }
 
 Json describe_fields(const OrderedAdminRequest& ordered) {
@@ -205,18 +180,6 @@ Json describe_fields(const AuditRowRelease& release) {
           {"request_key", format_request_key(release.key.request_id)}};
 }
 
-template <typename Message, typename... OtherMessages>
-Json describe_one_of(Bytes message) {
-  if (to_underlying(kestrel::get_message_type(message)) == to_underlying(Message{}.type)) {
-    return describe_fields(load_value<Message>(message));
-  }
-  if constexpr (sizeof...(OtherMessages) > 0) {
-    return describe_one_of<OtherMessages...>(message);
-  } else {
-    return {{"type", "unknown"}, {"code", get_message_type(message)}};
-  }
-}
-
 }  // namespace
 
 Json describe_message(Bytes message) {
@@ -228,12 +191,6 @@ Json describe_message(Bytes message) {
   GatewayToSequencer::visit_message(message, describe);
   AdminToSequencer::visit_message(message, describe);
   return result;
-}
-
-Json describe_v1_message(Bytes message) {
-  return describe_one_of<v1::EnterRequest, v1::ReplaceRequest, v1::CancelRequest, MassCancelRequest,
-                         FenceRequest, Trade, CommandApplied, EngineCommand, AcquireRequest,
-                         v1::WithdrawalDecision, v1::AdminRequest>(message);
 }
 
 }  // namespace kestrel

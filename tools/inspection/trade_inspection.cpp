@@ -88,13 +88,6 @@ Result<std::uint64_t> inspect_files(DiskReader& disk, std::uint8_t generation, b
       }
     }
   }
-  for (const std::string& name : *names) {
-    if (parse_v1_generation(name) == generation) {
-      size += disk.open_file(name)
-                  .and_then([](const FilePointer& file) { return file->get_size(); })
-                  .value_or(0);
-    }
-  }
   return size;
 }
 

@@ -46,7 +46,7 @@ bool read_indexed_events(TradeJournalReader& reader, const AccountEntries& index
   return true;
 }
 
-/// For the events that no index covers: the newest, and those of a damaged or version 1 file.
+/// For the events that no index covers: the newest, and those of a damaged file.
 bool read_unindexed_events(TradeJournalReader& reader, AccountLookup& lookup) {
   SequenceRange& range = lookup.unread_range;
   const EventSpan events = reader.find_events(range.after + 1, range.get_count());

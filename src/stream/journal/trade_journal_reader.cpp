@@ -24,25 +24,16 @@ Result<std::set<std::uint8_t>> list_journal_generations(DiskReader& disk) {
       generations.insert(get_generation(first));
     }
   }
-  for (const std::string& name : *names) {
-    if (const auto generation = parse_v1_generation(name)) {
-      generations.insert(*generation);
-    }
-  }
   return generations;
 }
 
 Result<TradeJournalReader> TradeJournalReader::open(DiskReader& disk, std::uint8_t generation) {
   const auto names = disk.list_files();
   KESTREL_RETURN_IF_ERROR(names);
-  TradeJournalReader reader{disk, JournalLayout::from_names(*names), V1JournalReader{disk, *names}};
+  TradeJournalReader reader{disk, JournalLayout::from_names(*names)};
   reader.find_generation_range(*names, get_generation_range(generation));
   return reader;
 }
-
-TradeJournalReader::TradeJournalReader(DiskReader& disk, std::optional<JournalLayout> layout,
-                                       std::optional<V1JournalReader> v1_reader)
-    : disk_{&disk}, layout_{layout}, v1_reader_{std::move(v1_reader)} {}
 
 /// Returns the first block in the tail file of `sequence` whose range `is_selected`, or no bytes.
 ByteBuffer TradeJournalReader::read_tail(Sequence sequence, auto&& is_selected) {
@@ -85,18 +76,16 @@ EventSpan TradeJournalReader::find_events(Sequence first, std::size_t max_count)
   };
   // A concurrent writer moves events from the tail to the open file, and then renames that.
   const bool is_read =
-      (layout_ && (read_cached_files() || read_tail_file() || read_file(JournalFileKind::kOpen) ||
-                   read_file(JournalFileKind::kClosed))) ||
-      (v1_reader_ && v1_reader_->read_events(first, max_count, events_));
+      layout_ && (read_cached_files() || read_tail_file() || read_file(JournalFileKind::kOpen) ||
+                  read_file(JournalFileKind::kClosed));
   return is_read ? EventSpan{events_} : EventSpan{};
 }
 
 Sequence TradeJournalReader::find_hole_end(Sequence sequence) {
-  Sequence next = v1_reader_ ? v1_reader_->find_next_sequence(sequence) : kMaxSequence;
   if (!layout_) {
-    return next - 1;
+    return kMaxSequence - 1;
   }
-  next = std::min(next, layout_->get_file_range(sequence).last + 1);
+  Sequence next = layout_->get_file_range(sequence).last + 1;
   for (const JournalFileKind kind : kFileKinds) {
     if (JournalFile* file = find_file(sequence, kind)) {
       const auto blocks = file->list_blocks();
@@ -168,9 +157,7 @@ void TradeJournalReader::find_generation_range(const std::vector<std::string>& n
                            [&](Sequence sequence) { return generation.contains(sequence); });
     }
   }
-  const auto v1_file = v1_reader_->get_files().upper_bound(generation.after);
-  range_.last = v1_reader_->find_last_sequence(generation);
-  range_.after = range_.last > generation.after ? v1_file->first - 1 : generation.last;
+  range_ = {generation.last, generation.after};
   if (!file_sequences.empty()) {
     std::ranges::sort(file_sequences);
     const Sequence last = file_sequences.back();

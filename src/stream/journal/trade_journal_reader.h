@@ -7,8 +7,8 @@
 #include <set>
 #include <vector>
 
+#include "stream/event_ring.h"
 #include "stream/journal/journal_file.h"
-#include "stream/journal/v1_journal_reader.h"
 
 namespace kestrel {
 
@@ -20,9 +20,9 @@ class TradeJournalReader {
   /// generation.
   [[nodiscard]] static Result<TradeJournalReader> open(DiskReader& disk, std::uint8_t generation);
 
-  /// Reads the files of `layout`, and of `v1_reader` if it is set, without listing the directory.
-  TradeJournalReader(DiskReader& disk, std::optional<JournalLayout> layout,
-                     std::optional<V1JournalReader> v1_reader);
+  /// Reads the files of `layout` without listing the directory.
+  TradeJournalReader(DiskReader& disk, std::optional<JournalLayout> layout)
+      : disk_{&disk}, layout_{layout} {}
 
   /// Returns consecutive events from `first`, valid until the next call, or an empty span if
   /// `first` is not journaled yet. An absent or corrupt event through the last sequence is an
@@ -52,7 +52,6 @@ class TradeJournalReader {
 
   DiskReader* disk_;
   std::optional<JournalLayout> layout_;  // Unset while there is no file.
-  std::optional<V1JournalReader> v1_reader_;
   SequenceRange range_;
   std::map<Sequence, FilePair> files_;  // Recently used, by the sequence before their first.
   std::vector<StreamEvent> events_;

@@ -210,8 +210,7 @@ void JournalBuilder::skip_unavailable_events() {
   }
   // Trimming removes a prefix, so it must end before the oldest event that this replica retains.
   const Sequence retained_start = catalog_.find_retained_start();
-  if ((is_trimmed || submitted_sequence_ < catalog_.get_v1_start()) &&
-      submitted_sequence_ < retained_start) {
+  if (is_trimmed && submitted_sequence_ < retained_start) {
     catalog_.raise_trimmed_sequence(std::min(last, retained_start));
     return;
   }

@@ -15,22 +15,6 @@ constexpr const char* kDayStartsName = "trades.days";
 constexpr std::uint32_t kDayStartsVersion = 1;  // An array of Sequence.
 constexpr std::size_t kMaxRemovalCount = 16;    // In one call.
 
-JournalCatalog::Progress read_progress(DiskReader& disk) {
-  const auto file = read_checksummed_file(disk, kJournalProgressName, kProgressVersion);
-  if (file && file->payload.size() == sizeof(JournalCatalog::Progress)) {
-    return load_value<JournalCatalog::Progress>(file->payload);
-  }
-  if (!file || file->status != FileStatus::kMissing) {
-    spdlog::warn("{} is unreadable: the scrub starts again", kJournalProgressName);
-  }
-  return {};
-}
-
-Sequence find_v1_start(const std::multimap<Sequence, std::string>& v1_files) {
-  const auto oldest_file = v1_files.upper_bound(Sequence{});
-  return oldest_file == v1_files.end() ? Sequence{} : oldest_file->first - 1;
-}
-
 std::uint64_t get_file_size(DiskReader& disk, const std::string& name) {
   const auto file = disk.open_file(name);
   return file ? (*file)->get_size().value_or(0) : 0;
@@ -44,21 +28,14 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
       layout_{JournalLayout::from_segment_size(context.config.replication.segment_bytes)} {
   const auto names = disk.list_files().value_or(std::vector<std::string>{});
   layout_ = JournalLayout::from_names(names).value_or(layout_);
-  progress_ = read_progress(disk);
+  progress_ = load_progress(disk);
   lost_ranges_ = LostRanges::load(disk);
   std::ranges::copy_if(load_day_starts(disk), std::inserter(day_starts_, day_starts_.end()),
                        [&](Sequence sequence) { return sequence <= get_generation_end(sequence); });
   if (genesis_.day_start_sequence != Sequence{}) {
     day_starts_.insert(genesis_.day_start_sequence);
   }
-  v1_reader_ = std::make_shared<V1JournalReader>(disk, names);
-  v1_files_ = v1_reader_->get_files();
-  const auto closed_sequences = layout_.find_files(names, JournalFileKind::kClosed);
-  // Version 1 did not record its trimming. Without a retention limit, the peers are asked first.
-  if (context.config.stream.journal_retention_bytes > 0 && closed_sequences.empty()) {
-    raise_trimmed_sequence(get_v1_start());
-  }
-  for (const Sequence first : closed_sequences) {
+  for (const Sequence first : layout_.find_files(names, JournalFileKind::kClosed)) {
     add_closed_file({layout_.get_file_range(first),
                      get_file_size(disk, layout_.format_name(first, JournalFileKind::kClosed))});
   }
@@ -133,18 +110,6 @@ void JournalCatalog::trim_files(Sequence sequence, std::uint64_t max_size) {
   }
 }
 
-void JournalCatalog::remove_migrated_files() {
-  const Sequence missing_end = get_missing_end();
-  for (std::size_t count = 0; count < kMaxRemovalCount && has_v1_files(); ++count) {
-    const auto newest = std::prev(v1_files_.end());
-    if (missing_end != Sequence{} && newest->first <= missing_end) {
-      return;
-    }
-    disk_.remove_file(v1_files_.extract(newest).mapped());
-    ++revision_;
-  }
-}
-
 void JournalCatalog::raise_trimmed_sequence(Sequence sequence) {
   if (sequence > get_trimmed_sequence()) {
     advance_trimmed_sequence(sequence);
@@ -192,10 +157,8 @@ void JournalCatalog::retry_failed_save() {
 Sequence JournalCatalog::find_retained_start() const {
   const Sequence after = layout_.get_file_range(get_trimmed_sequence() + 1).after;
   const auto closed_file = find_next_closed_file(after);
-  const bool has_v1_events = v1_files_.upper_bound(Sequence{}) != v1_files_.end();
-  return std::min({closed_file ? closed_file->after : kMaxSequence,
-                   oldest_open_file_ >= after ? oldest_open_file_ : kMaxSequence,
-                   has_v1_events ? get_v1_start() : kMaxSequence});
+  return std::min(closed_file ? closed_file->after : kMaxSequence,
+                  oldest_open_file_ >= after ? oldest_open_file_ : kMaxSequence);
 }
 
 bool JournalCatalog::can_exceed_size(Sequence sequence, std::uint64_t max_size) const {
@@ -207,8 +170,6 @@ bool JournalCatalog::can_exceed_size(Sequence sequence, std::uint64_t max_size) 
   return size > max_size;
 }
 
-Sequence JournalCatalog::get_v1_start() const { return find_v1_start(v1_files_); }
-
 void JournalCatalog::set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence) {
   if (std::pair{verified_sequence, scrubbed_sequence} !=
       std::pair{progress_.verified_sequence, progress_.scrubbed_sequence}) {
@@ -218,9 +179,7 @@ void JournalCatalog::set_scrub_progress(Sequence verified_sequence, Sequence scr
 }
 
 JournalCatalog::ReaderFactory JournalCatalog::make_reader_factory() const {
-  return [&disk = disk_, layout = layout_, v1_reader = has_v1_files() ? v1_reader_ : nullptr] {
-    return TradeJournalReader{disk, layout, v1_reader ? std::optional{*v1_reader} : std::nullopt};
-  };
+  return [&disk = disk_, layout = layout_] { return TradeJournalReader{disk, layout}; };
 }
 
 Sequence JournalCatalog::get_generation_end(Sequence sequence) const {
@@ -253,14 +212,14 @@ std::optional<SequenceRange> JournalCatalog::find_missing_file(Sequence sequence
 }
 
 JournalCatalog::Progress JournalCatalog::load_progress(DiskReader& disk) {
-  Progress progress = read_progress(disk);
-  const auto names = disk.list_files().value_or(std::vector<std::string>{});
-  const auto layout = JournalLayout::from_names(names);
-  if (!layout || layout->find_files(names, JournalFileKind::kClosed).empty()) {
-    progress.trimmed_sequence = std::max(progress.trimmed_sequence,
-                                         find_v1_start(V1JournalReader{disk, names}.get_files()));
+  const auto file = read_checksummed_file(disk, kJournalProgressName, kProgressVersion);
+  if (file && file->payload.size() == sizeof(Progress)) {
+    return load_value<Progress>(file->payload);
   }
-  return progress;
+  if (!file || file->status != FileStatus::kMissing) {
+    spdlog::warn("{} is unreadable: the scrub starts again", kJournalProgressName);
+  }
+  return {};
 }
 
 Result<> JournalCatalog::store_progress(Disk& disk, const Progress& progress) {

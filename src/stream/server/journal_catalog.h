@@ -30,9 +30,7 @@ class JournalCatalog {
   /// Callable on any thread.
   using ReaderFactory = std::function<TradeJournalReader()>;
 
-  /// Returns the stored progress, or none if its file is absent or unreadable. Format version 1 did
-  /// not record its trimming, so in an unconverted journal that is everything before the oldest
-  /// file.
+  /// Returns the stored progress, or none if its file is absent or unreadable.
   [[nodiscard]] static Progress load_progress(DiskReader& disk);
   [[nodiscard]] static Result<> store_progress(Disk& disk, const Progress& progress);
 
@@ -53,9 +51,6 @@ class JournalCatalog {
   void remove_missing_files(SequenceRange range);
   /// Removes some files through `sequence`, while the journal exceeds `max_size`.
   void trim_files(Sequence sequence, std::uint64_t max_size);
-  /// Removes some files of format version 1 that no missing file needs. Requires that the live
-  /// file has synced the rest of their events.
-  void remove_migrated_files();
   void raise_trimmed_sequence(Sequence sequence);
   /// Returns the number of sequences that were not known to be lost.
   std::uint64_t add_lost_range(SequenceRange range);
@@ -82,10 +77,7 @@ class JournalCatalog {
   /// Returns whether the journal from the file of `sequence` on can exceed `max_size`, once that
   /// file is complete.
   [[nodiscard]] bool can_exceed_size(Sequence sequence, std::uint64_t max_size) const;
-  /// Returns the sequence before the oldest file of format version 1, or 0.
-  [[nodiscard]] Sequence get_v1_start() const;
   [[nodiscard]] std::uint64_t get_closed_size() const { return closed_size_; }
-  [[nodiscard]] bool has_v1_files() const { return !v1_files_.empty(); }
   /// Changes when a reader's cached files may be stale.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
   [[nodiscard]] ReaderFactory make_reader_factory() const;
@@ -118,8 +110,6 @@ class JournalCatalog {
   std::map<Sequence, std::uint64_t> closed_sizes_;  // By first sequence.
   std::uint64_t closed_size_ = 0;
   std::map<Sequence, Sequence> missing_ranges_;  // Disjoint; `last` by `after`.
-  std::shared_ptr<const V1JournalReader> v1_reader_;
-  std::multimap<Sequence, std::string> v1_files_;
   std::uint64_t revision_ = 0;
 };
 

@@ -89,13 +89,6 @@ void StreamServer::load_state(Bytes& checkpoint) {
   store_.load_checkpoint(state_.get_last_event());
 }
 
-void StreamServer::load_v1_state(Bytes& checkpoint) {
-  state_.load_v1_state(checkpoint);
-  if (state_.get_last_sequence() != store_.get_last_sequence()) {
-    store_.load_checkpoint(state_.get_last_event());
-  }
-}
-
 bool StreamServer::is_checkpoint_installable(Bytes checkpoint, bool has_unapplied_entries) {
   return has_unapplied_entries
              ? quorum_.is_durable_through(StreamState::read_last_sequence(checkpoint))

@@ -44,7 +44,6 @@ class StreamServer {
   void save_state(CheckpointWriter& checkpoint) const { state_.save_state(checkpoint); }
   /// Removes the result of save_state from the start of `checkpoint`.
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint);
   /// Polled with bytes that end with a peer's result of save_state. Returns true once discarding
   /// this replica's log leaves every event as many durable copies as it had, or two.
   [[nodiscard]] bool is_checkpoint_installable(Bytes checkpoint, bool has_unapplied_entries);

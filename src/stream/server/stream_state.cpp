@@ -41,11 +41,6 @@ void StreamState::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, history_starts_, last_event_, last_event_.sequence);
 }
 
-void StreamState::load_v1_state(Bytes& checkpoint) {
-  load_reference_events(checkpoint);
-  load_field(checkpoint, last_event_.sequence);
-}
-
 std::vector<StreamEvent> StreamState::read_reference_events(Sequence after,
                                                             std::size_t max_count) const {
   std::vector<StreamEvent> events;

@@ -29,7 +29,6 @@ class StreamState {
   void save_state(CheckpointWriter& checkpoint) const;
   /// Removes the result of save_state from the start of `checkpoint`.
   void load_state(Bytes& checkpoint);
-  void load_v1_state(Bytes& checkpoint);
   /// `checkpoint` ends with a state of either format.
   [[nodiscard]] static Sequence read_last_sequence(Bytes checkpoint) {
     return load_value<Sequence>(checkpoint.last(sizeof(Sequence)));
@@ -42,7 +41,7 @@ class StreamState {
   [[nodiscard]] const CredentialSequences& get_credential_sequences() const {
     return credential_sequences_;
   }
-  /// Only its sequence is set until the first append, and after load_v1_state.
+  /// Only its sequence is set until the first append, and in a migrated checkpoint.
   [[nodiscard]] const StreamEvent& get_last_event() const { return last_event_; }
   [[nodiscard]] const TradingDay& get_trading_day() const { return trading_day_; }
   /// Returns the first `max_count` reference events above `after`, in ascending order.

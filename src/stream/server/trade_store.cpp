@@ -139,7 +139,7 @@ MonotonicTime TradeStore::get_next_deadline(MonotonicTime now) const {
     return now + (is_filling_ ? 1ms : kWriteInterval);
   }
   const bool has_work = builder_.get_synced_sequence() < builder_.get_written_sequence() ||
-                        lag_gauge_.get_value() > 0 || catalog_.has_v1_files() || write_error_;
+                        lag_gauge_.get_value() > 0 || write_error_;
   return now + (has_work ? kMaintenanceInterval : kIdleMaintenanceInterval);
 }
 
@@ -271,9 +271,6 @@ void TradeStore::maintain_journal() {
   catalog_.retry_failed_save();
   if (retention_bytes_ > 0) {
     catalog_.trim_files(trim_limit_, retention_bytes_);
-  }
-  if (synced_sequence >= replay_end_) {
-    catalog_.remove_migrated_files();
   }
   if (last_sequence_ >= replay_end_) {
     replay_reader_.reset();

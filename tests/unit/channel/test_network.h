@@ -34,7 +34,6 @@ class CountingService final : public Service {
   void on_channel_closed(NodeId /*peer*/) override { ++close_count; }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
-  void load_v1_state(Bytes& checkpoint) override { checkpoint = {}; }
 
   std::uint64_t request_count = 0;
   ByteBuffer group_messages;

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "legacy/v1/channel_format.h"
-#include "legacy/v1/order_messages.h"
-#include "legacy/v1/sequencer_messages.h"
+#include "migrate/checkpoint_conversion.h"
+#include "migrate/old_replay.h"
+#include "migrate/v1/channel_format.h"
+#include "migrate/v1/order_messages.h"
+#include "migrate/v1/sequencer_messages.h"
 #include "test_network.h"
 
 namespace kestrel {
@@ -48,14 +50,15 @@ struct V1Log {
   void upgrade_replica(TestReplica& replica) const {
     const Genesis genesis = make_genesis();
     const NodeContext& context = replica.harness.context;
-    ServiceMachine machine{
-        {context.node_id, 1, context.config, genesis, context.transport, context.metrics},
-        replica.harness.channels,
-        replica.service};
+    V1State state{{context.node_id, 1, context.config, genesis, context.transport, context.metrics},
+                  genesis.engine_count,
+                  [](Bytes /*events*/) {}};
     for (const ByteBuffer& command : commands) {
-      machine.apply_v1_command(command, {});
+      state.apply_command(command, {});
     }
-    machine.upgrade_state();
+    const ByteBuffer checkpoint = state.save_state();
+    Bytes unread = checkpoint;
+    migrate::load_v1_channels(unread, replica.harness.channels);
   }
 
   std::vector<ByteBuffer> commands;
@@ -75,6 +78,25 @@ V1Log make_engine_log() {
   log.add_trade(3);
   log.add_trade(5);
   return log;
+}
+
+TEST(UpgradeTest, MigrationClosesTheSessionOfAGateway) {
+  const ClusterConfig config;
+  const Genesis genesis = make_genesis();
+  migrate::OldReplay replay{kEngine, config, genesis, [](EventSpan /*events*/) {}};
+  ByteBuffer commands;
+  for (const ByteBuffer& command : make_engine_log().commands) {
+    append_value(commands, static_cast<std::uint32_t>(command.size()));
+    append_bytes(commands, command);
+  }
+  ASSERT_TRUE(replay.apply_entry({.cursor = {.index = 1}, .v1_commands = commands}));
+  const replication::CheckpointImage image = replay.take_checkpoint();
+  Bytes sections = image.get_state().subspan(sizeof(kSectionsMagic));
+  ASSERT_TRUE(consume_section(sections, SectionTag::kVerifiedView));
+  ChannelTable channels;
+  load_section(sections, SectionTag::kChannels, channels);
+  EXPECT_EQ(channels.get_channel(kGateway).state.session, 2);
+  EXPECT_FALSE(channels.get_channel(kGateway).state.is_open());
 }
 
 TEST(UpgradeTest, MessagesInFlightBetweenGroupsArriveOnce) {
@@ -112,7 +134,6 @@ TEST(UpgradeTest, MessagesInFlightBetweenGroupsArriveOnce) {
       EXPECT_EQ(network.get_leader(kSequencer).service.group_messages,
                 ByteBuffer(messages.begin() + received_offset, messages.end()));
       EXPECT_EQ(network.get_leader(kEngine).service.group_messages.size(), sizeof(CommandApplied));
-      EXPECT_EQ(network.get_leader(kEngine).service.close_count, 1);
     }
   }
 }

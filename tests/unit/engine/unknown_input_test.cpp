@@ -75,7 +75,7 @@ TEST_F(UnknownInputTest, EngineAppliesExactlyTheEventsThatHaveARouting) {
 TEST_F(UnknownInputTest, LaterRuleVersionIsAnErrorInAnEntryAndInACheckpoint) {
   const LogCursor cursor{.index = 7,
                          .context = {.history_id = HistoryId{1}, .rule_version = RuleVersion{99}}};
-  EXPECT_THAT(get_message(apply_control_entry(machine_, {}, cursor, {{.tag = kContextTag}})),
+  EXPECT_THAT(get_message(apply_control_entry(machine_, {}, cursor)),
               HasSubstr("rule version is 99"));
   CheckpointWriter writer;
   replication::CheckpointImage::write_header(writer, cursor, {});

@@ -1,5 +1,6 @@
 #include "engine_fixture.h"
-#include "legacy/v1/engine.h"
+#include "migrate/engine_conversion.h"
+#include "migrate/v1/engine.h"
 
 namespace kestrel {
 namespace {
@@ -41,8 +42,10 @@ class UpgradeTest : public EngineTest {
   UpgradeTest() {
     const ByteBuffer checkpoint = make_v1_checkpoint(harness_.context.node_id);
     Bytes unread = checkpoint;
-    engine_->load_v1_state(unread);
+    const ByteBuffer converted = convert_v1_engine_checkpoint(unread);
     EXPECT_TRUE(unread.empty());
+    unread = converted;
+    engine_->load_state(unread);
     restart_from_checkpoint();
   }
 };

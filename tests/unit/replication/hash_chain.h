@@ -60,13 +60,6 @@ class HashChain final : public Application, public StateMachine {
   void on_view_started(const ViewGap& gap) override { last_view_gap = gap; }
   bool can_leader_defer_apply() const override { return can_defer_apply; }
 
-  void load_v1_state(Bytes checkpoint) override { load_state(checkpoint); }
-  void apply_v1_command(Bytes command, WallTime time) override {
-    EXPECT_EQ(upgrade_count, 0);
-    EXPECT_TRUE(apply_command({.body = command}, {time}));
-  }
-  void upgrade_state() override { ++upgrade_count; }
-
   std::size_t estimate_state_size() const override { return estimated_size; }
   bool is_checkpoint_releasable() override { return is_releasable; }
   bool is_checkpoint_installable(Bytes /*checkpoint*/) override { return is_installable; }
@@ -90,7 +83,6 @@ class HashChain final : public Application, public StateMachine {
   mutable std::size_t save_count = 0;
   std::size_t long_command_step_count = 3;
   std::size_t remaining_step_count = 0;
-  std::size_t upgrade_count = 0;
   std::vector<HistoryId> history_ids;
   Duration last_skipped_time{};
   ViewGap last_view_gap;

@@ -49,26 +49,6 @@ TEST_F(AccountServiceTest, FallsBackFromCorruptCheckpointWithoutItsPeer) {
   restart_service(0);
 }
 
-TEST_F(AccountServiceTest, ConvertsACheckpointOfTheFirstReleaseWithoutItsPeer) {
-  commit_event(
-      make_event(EventType::kLimitsChanged, kAccount, AccountLimits{.max_open_orders = 3}));
-  commit_event(
-      make_event(EventType::kSymbolRestricted, kAccount, SymbolRestriction{InstrumentId{1}}));
-  ASSERT_TRUE(run_until_current());
-  const Sequence sequence = services_[0]->get_applied_sequence();
-  ByteBuffer payload;
-  for (const AccountLedger& ledger : services_[0]->get_ledger_table().get_ledgers()) {
-    append_bytes(payload, to_bytes(ledger).first(sizeof(V1AccountLedger)));
-  }
-  services_[0].reset();
-  services_[1].reset();
-  get_disk().erase_files();
-  ASSERT_TRUE(CheckpointStore(get_disk(), "ledgers", 2).save(to_underlying(sequence), payload));
-  get_disk().complete_all_operations();
-  commit_random_trades(100);
-  restart_service(0);
-}
-
 TEST_F(AccountServiceTest, CopiesFromPeerWhenJournalNoLongerReachesOldDisk) {
   const MemoryDisk::Image old_image = get_disk().copy_image();
   commit_batches();

@@ -73,10 +73,12 @@ TEST_F(JoinTest, GatewaySkipsLongGapOnlyOnceRepairMakesNoProgress) {
   start_nodes();
   drop_packets(MessageKind::kRetransmitReply, kGatewayNode);
   const Sequence last_sequence{StreamSubscriber::get_max_stalled_lag(config_.stream) + 1};
-  const std::array<std::uint64_t, 2> saved_state{0, to_underlying(last_sequence)};
+  StreamState state{genesis_};
+  state.append_event({.sequence = last_sequence, .account_id = AccountId{1}});
+  const ByteBuffer saved_state = serialize_state(state);
   for (auto& server : servers_) {
-    Bytes checkpoint = to_bytes(saved_state);
-    server->load_v1_state(checkpoint);
+    Bytes checkpoint = saved_state;
+    server->load_state(checkpoint);
   }
   run_for(StreamSubscriber::kRepairProgressTimeout - 20ms);
   EXPECT_EQ(get_metric(kGatewayNode, "stream_resets_total"), 0);

@@ -104,25 +104,6 @@ class TradeJournalTest : public StreamFixture {
         [&] { return get_metric(kReplicaNode, "trade_journal_scrubs_total") > pass_count; }, 5s));
   }
 
-  /// Stores `events` as a version 1 segment, in records of 100.
-  static ByteBuffer encode_v1_segment(EventSpan events) {
-    ByteBuffer segment(56);
-    while (!events.empty()) {
-      const EventSpan part = consume_prefix(events, 100);
-      ByteBuffer payload;
-      encode_events(part, payload);
-      ByteBuffer record(4);
-      append_value(record, part.front().sequence);
-      append_value(record, std::array{static_cast<std::uint32_t>(part.size()),
-                                      static_cast<std::uint32_t>(payload.size())});
-      append_bytes(record, payload);
-      append_value(segment, compute_crc32c(record));
-      append_bytes(segment, record);
-      segment.resize((segment.size() + 7) / 8 * 8);
-    }
-    return segment;
-  }
-
   void expect_complete_backfill_beside_corrupt_peer() {
     start_nodes();
     commit_trades(kAccount, 20'000);
@@ -492,40 +473,6 @@ TEST_F(TradeJournalTest, EveryEventWithOneIntactCopyIsRestoredAndTheRestIsAHole)
   EXPECT_FALSE(servers_[kReplicaIndex]->is_backfilling());
 }
 
-TEST_F(TradeJournalTest, MigrationOfVersion1SurvivesPowerLossAtEveryStep) {
-  start_nodes();
-  commit_trades(kAccount, 2900);
-  MemoryDisk::Image image{{"trades.v1.g0-9.segment", ByteBuffer(4096)}};
-  for (std::size_t number = 0; number < 3; ++number) {
-    image[fmt::format("trades.v1.g0-{}.segment", number)] =
-        encode_v1_segment(EventSpan{events_}.subspan(1000 * number, number == 2 ? 900 : 1000));
-  }
-  servers_[kReplicaIndex].reset();
-  get_disk().restore_image(image);
-  get_disk().corrupt_file("trades.v1.g0-1.segment", 32);
-  get_disk().set_manual_completion(true);
-  drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
-  const auto has_v1_files = [&] {
-    return std::ranges::any_of(get_disk().list_files().value(), [](const std::string& name) {
-      return parse_v1_generation(name).has_value();
-    });
-  };
-  for (int step_count = 1; has_v1_files(); ++step_count) {
-    ASSERT_LT(step_count, 100);
-    start_server(kReplicaIndex);
-    install_leader_checkpoint();
-    for (int count = 0; count < step_count; ++count) {
-      now_ += 100ms;
-      run_tick();
-      get_disk().complete_random_operation();
-    }
-    servers_[kReplicaIndex].reset();
-    get_disk().lose_power(PowerLossMode::kTear);
-    ASSERT_EQ(read_journal(), events_) << step_count;
-  }
-  expect_equal_closed_files();
-}
-
 TEST_F(TradeJournalTest, ReplicaWithNothingToDiscardInstallsAtOnce) {
   start_nodes();
   commit_trades(kAccount, 3000);
@@ -685,27 +632,6 @@ TEST_F(TradeJournalTest, ScrubFillsAHoleOnceAPeerHasItsEvents) {
   ASSERT_TRUE(run_until_synced());
   EXPECT_EQ(read_journal(), events_);
   EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 1);
-}
-
-TEST_F(TradeJournalTest, PrefixThatEveryVersion1JournalLacksCountsAsTrimmed) {
-  start_nodes();
-  commit_trades(kAccount, 3000);
-  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
-  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    const std::size_t trimmed_count = index == 2 ? 1200 : 2000;
-    MemoryDisk& disk = endpoints_[make_sequencer_node(index)].disk;
-    servers_[index].reset();
-    disk.restore_image(
-        {{"trades.v1.g0-7.segment", encode_v1_segment(EventSpan{events_}.subspan(trimmed_count))}});
-    EXPECT_EQ(JournalCatalog::load_progress(disk).trimmed_sequence, Sequence{trimmed_count});
-    start_server(index);
-    Bytes remaining = checkpoint;
-    servers_[index]->load_state(remaining);
-  }
-  ASSERT_TRUE(run_until_synced());
-  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 0);
-  EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, Sequence{1200});
-  EXPECT_TRUE(std::ranges::equal(read_journal(), EventSpan{events_}.subspan(1200)));
 }
 
 TEST_F(TradeJournalTest, TrimmingOnAFullDiskIsRecordedOnceThereIsSpace) {

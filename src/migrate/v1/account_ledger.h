@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/flag.h"
+#include "core/prefetch.h"
+#include "migrate/v1/reference_data.h"
+#include "migrate/v1/stream_event.h"
+
+namespace kestrel::v1 {
+
+inline constexpr std::size_t kMaxRestrictedInstruments = 32;
+
+/// The state of one account that the trade stream determines. It is also the snapshot format.
+struct AccountLedger {
+  Money balance;
+  Money filled;
+  MoneyCounter consumed;
+  Sequence last_sequence{};  // The newest event applied; 0 for none.
+  AccountId account_id{};
+  GatewayId owner = kNoGateway;
+  Flag is_killed = false;
+  std::uint8_t restricted_count = 0;
+  AccountLimits limits;
+  Epoch epoch{};  // Never zero for an account that exists.
+  std::array<InstrumentId, kMaxRestrictedInstruments> restricted_instruments{};
+
+  bool operator==(const AccountLedger&) const = default;
+
+  /// Starts loading the fields that a trade report touches. They are adjacent, so that they
+  /// usually share a cache line.
+  void prefetch_fields() const {
+    prefetch_line(&filled);
+    prefetch_line(&owner);
+  }
+
+  [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {
+    KESTREL_ASSERT(restricted_count <= restricted_instruments.size(), "restricted_count is {}",
+                   restricted_count);
+    const auto* end = restricted_instruments.begin() + restricted_count;
+    return std::find(restricted_instruments.begin(), end, instrument_id) != end;
+  }
+};
+static_assert(WireValue<AccountLedger>);
+
+/// Returns the ledger before the account's first event. For an account that kAccountCreated is
+/// about to create, only `account.id` is set.
+[[nodiscard]] AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation);
+
+/// The part of apply_event for every event but a trade report.
+void apply_control_event(AccountLedger& ledger, const StreamEvent& event);
+
+/// Applies one of the account's events; every role uses this function, but the sequencer not for
+/// reports. Returns false, and changes nothing, unless `event` directly follows
+/// `ledger.last_sequence` in the account's chain.
+[[nodiscard]] inline bool apply_event(AccountLedger& ledger, const StreamEvent& event) {
+  if (event.previous_sequence != ledger.last_sequence) [[unlikely]] {
+    return false;
+  }
+  ledger.last_sequence = event.sequence;
+  if (event.type != EventType::kTradeReport) [[unlikely]] {
+    apply_control_event(ledger, event);
+    return true;
+  }
+  const auto report = event.get_body<TradeReport>();
+  ledger.consumed += compute_notional(report.reserve_price, report.quantity);
+  ledger.filled += compute_notional(report.price, report.quantity);
+  return true;
+}
+
+}  // namespace kestrel::v1

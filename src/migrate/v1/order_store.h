@@ -1,0 +1,129 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "core/snapshot_vector.h"
+#include "migrate/v1/order_id_index.h"
+#include "migrate/v1/order_messages.h"
+#include "migrate/v1/price_levels.h"
+
+namespace kestrel::v1 {
+
+/// A resting order reserves `price` * `open_quantity`.
+struct Order {
+  AccountIndex account_index = 0;
+  OrderId order_id{};
+  Quantity open_quantity = 0;      // 0 in a free slot.
+  Quantity executed_quantity = 0;  // Of its replace chain.
+  Price price{};
+  InstrumentId instrument_id{};
+  Side side{};
+  std::uint8_t padding = 0;
+  /// Also its time priority. In a free slot, it is the index of the next free one.
+  std::uint64_t order_reference = 0;
+  OrderAttributes attributes;
+};
+
+/// An engine's orders, indexed by price-time priority, by id and by account. It allocates only to
+/// exceed its previous peak size.
+///
+/// An order is built and matched in its slot: a block copy of a struct that was just written
+/// cannot use store forwarding, and would wait for the cache misses of all earlier stores.
+class OrderStore {
+ public:
+  explicit OrderStore(std::uint64_t hash_seed);
+
+  /// Every resting order has an account index below `account_count`.
+  void reserve_accounts(std::size_t account_count);
+  void add_instrument(InstrumentId instrument_id, Price tick_size) {
+    levels_.add_instrument(instrument_id, tick_size);
+  }
+
+  /// Returns a slot whose order is in no index.
+  [[nodiscard]] OrderIndex allocate_slot() {
+    if (first_free_index_ == kNoOrder) [[unlikely]] {
+      return add_slot();
+    }
+    const auto next_index = std::as_const(orders_)[first_free_index_].order_reference;
+    return std::exchange(first_free_index_, static_cast<OrderIndex>(next_index));
+  }
+
+  // Where a function takes both, `order` is the result of get_order(index).
+
+  /// The order is in no index.
+  void free_slot(Order& order, OrderIndex index) {
+    order.open_quantity = 0;
+    order.order_reference = std::exchange(first_free_index_, index);
+  }
+
+  /// Makes the order rest, behind the others at `key`. It is the newest resting order.
+  void link_order(const Order& order, OrderIndex index, PriceLevels::Key key) {
+    OrderNode& node = nodes_[index];
+    node.account_index = order.account_index;
+    node.order_id = order.order_id;
+    ids_.insert_order(node, index);
+    levels_.insert_order(node, index, key);
+    account_orders_[order.account_index].append_order(nodes_, node, index);
+    ++order_count_;
+  }
+
+  /// Removes a resting order from the indexes, and keeps its slot.
+  void unlink_order(OrderIndex index) {
+    const OrderNode& node = nodes_[index];
+    ids_.erase_order(node, index);
+    account_orders_[node.account_index].remove_order(nodes_, node);
+    levels_.erase_order(node);
+    --order_count_;
+  }
+
+  void erase_order(Order& order, OrderIndex index) {
+    unlink_order(index);
+    free_slot(order, index);
+  }
+
+  [[nodiscard]] Order& get_order(OrderIndex index) { return orders_[index]; }
+  /// Unlike get_order, it never copies the order into a checkpoint.
+  [[nodiscard]] const Order& read_order(OrderIndex index) const { return orders_[index]; }
+  [[nodiscard]] const OrderNode& get_node(OrderIndex index) const { return nodes_[index]; }
+  [[nodiscard]] const OrderIdIndex& get_ids() const { return ids_; }
+  [[nodiscard]] const PriceLevels& get_levels() const { return levels_; }
+
+  [[nodiscard]] PriceLevels::Key make_key(const Order& order) const {
+    return levels_.make_key(order.instrument_id, is_buy(order.side), order.price);
+  }
+
+  void prefetch_account(AccountIndex account_index) const {
+    prefetch_line(&account_orders_[account_index]);
+  }
+
+  /// Calls `visit(OrderIndex)` on the account's orders, oldest first. It may erase that order.
+  void visit_account_orders(AccountIndex account_index, auto visit) {
+    for (OrderIndex index = account_orders_[account_index].get_first(); index != kNoOrder;) {
+      visit(std::exchange(index, nodes_[index].account_links.next));
+    }
+  }
+
+  [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
+
+  [[nodiscard]] std::size_t estimate_state_size() const { return orders_.size() * sizeof(Order); }
+  void save_state(CheckpointWriter& checkpoint) const;
+  /// Removes the instruments and accounts. Add them again, and then call rebuild_indexes.
+  void load_state(Bytes& checkpoint);
+  void rebuild_indexes();
+
+ private:
+  OrderIndex add_slot();
+
+  SnapshotVector<Order> orders_;
+  OrderIndex first_free_index_ = kNoOrder;
+
+  // Derived from orders_.
+  OrderNodes nodes_;
+  OrderIdIndex ids_;
+  PriceLevels levels_{nodes_};
+  StableVector<OrderList<&OrderNode::account_links>> account_orders_;  // Indexed by AccountIndex.
+  std::size_t order_count_ = 0;
+};
+
+}  // namespace kestrel::v1
