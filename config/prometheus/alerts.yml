@@ -167,3 +167,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} repeatedly stalls for over 10 ms"
+      - alert: KestrelAccountsNearLimit
+        expr: kestrel_gateway_accounts_near_limit > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} accounts at {{ $labels.node }} are near their balance"

@@ -39,8 +39,9 @@ def select_reports(events, predicate):
 
 
 def select_trade_rows(events):
-    """Return the first export that has rows. The idle account's export has none."""
-    return next(event["rows"] for event in select_events(events, "trades") if event["rows"])
+    """Return the first gross account's export that has rows. The idle account's has none."""
+    return next(event["rows"] for event in select_events(events, "trades")
+                if event["rows"] and event["account_id"] not in events[0]["net_account_ids"])
 
 
 def is_live_accept(report):
@@ -81,7 +82,11 @@ def accept_rejected_orders(events, *reasons):
 
 
 def overspend_by_one_unit(events):
-    session_id = select_reports(events, lambda report: report.kind == "rejected")[-1]["session"]
+    net_ids = set(events[0]["net_account_ids"])
+    net_sessions = {event["session"] for event in select_events(events, "session")
+                    if net_ids & set(event["account_ids"])}
+    rejects = select_reports(events, lambda report: report.kind == "rejected")
+    session_id = [event["session"] for event in rejects if event["session"] not in net_sessions][-1]
     accept_rejected_orders([event for event in events if event.get("session") == session_id])
 
 
@@ -244,6 +249,9 @@ MUTATIONS = {
     "P1_ack_within_balance whole_balance_is_spendable": overspend_by_one_unit,
     "P1_answer_covers_exposure":
         lambda events: change_options(events, Tag.RESERVED, lambda value: value - 1),
+    "P1_net_ack_within_balance": accept_rejected_orders,
+    "P1_answer_covers_net_exposure":
+        lambda events: change_options(events, Tag.SELL_EXPOSURE, lambda value: value - 1),
     "P1_filled_within_balance trade_within_order_terms": multiply_one_trade,
     "P2_stale_owner_accepts_nothing": lambda events: accept_rejected_orders(events, 0x103),
     "P2_epoch_is_unique": lambda events: change_options(events, Tag.EPOCH, lambda value: 1),

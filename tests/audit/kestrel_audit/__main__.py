@@ -25,7 +25,7 @@ from .cluster import Cluster
 from .faults import FaultInjector
 from .record import Recorder, read_events
 from .risk_desk import RiskDesk
-from .workload import Workload
+from .workload import INITIAL_BALANCE, Workload
 
 BUILD_DIRECTORY = Path(os.environ.get("KESTREL_BUILD_DIRECTORY",
                                       Path(__file__).parents[3] / "build/release"))
@@ -94,10 +94,13 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
     with ThreadPoolExecutor(3 * ACCOUNT_PAIR_COUNT + 2) as executor:
         futures = [executor.submit(workload.run_sessions, logins, generator.random(), stop_event)
                    for logins in workload.login_groups]
-        futures += [executor.submit(desk.run_workload, account_id, generator.random(), stop_event)
+        futures += [executor.submit(desk.run_workload, account_id, INITIAL_BALANCE,
+                                    account_id in workload.net_account_ids, generator.random(),
+                                    stop_event)
                     for account_id in workload.account_ids[:-1]]
         futures.append(executor.submit(desk.run_controls, workload.account_ids[:-1],
-                                       workload.symbols, generator.random(), stop_event))
+                                       workload.symbols, workload.firm_name, generator.random(),
+                                       stop_event))
         if arguments.rate:
             futures.append(executor.submit(run_background_load, arguments, cluster, recorder))
         try:

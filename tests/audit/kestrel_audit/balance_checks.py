@@ -30,15 +30,24 @@ class Exposure:
     A gateway reports a release before it spends it, so the reports never show more than the
     gateway counted. An order takes liquidity in the step that accepts it, so those trades count
     from its ack, at their own prices. Later trades are at the limit price and change nothing.
+
+    With `net_side`, it counts that side's orders, less the other side's reported executions.
     """
 
-    def __init__(self, account: Account, view: View) -> None:
+    def __init__(self, account: Account, view: View, net_side: str = "") -> None:
         self._account = account
+        self._other_side = {"B": "S", "S": "B"}.get(net_side)
         self._open_quantities: dict[int, int] = {}
-        self.amount = sum(trade.price * trade.quantity for trade in account.trades
-                          if trade.precedes_fence(view.marker))
+        self.amount = sum(
+            trade.price * trade.quantity * (-1 if trade.side == self._other_side else 1)
+            for trade in account.trades if trade.precedes_fence(view.marker))
 
     def apply_report(self, report: Report) -> None:
+        order = self._account.orders.get(report.order_id)
+        if order and order.side == self._other_side:
+            if report.kind == "executed" and not report.is_restated:
+                self.amount -= report.quantity * report.price
+            return
         if report.kind == "replaced":
             self.amount -= (self._open_quantities.pop(report.original_id, 0)
                             * self._account.orders[report.original_id].price)
@@ -76,8 +85,9 @@ class Exposure:
 def check_balances(history: History, account: Account) -> None:
     ledger = Ledger(account)
     for sequence, balance, filled in ledger.entries:
-        history.check_rule("P1_filled_within_balance", filled <= balance,
-                           account_id=account.account_id, sequence=sequence)
+        if balance > 0 and not account.is_net:  # The desk sets a balance of 0 below its use.
+            history.check_rule("P1_filled_within_balance", filled <= balance,
+                               account_id=account.account_id, sequence=sequence)
     for view in account.views:
         for index, report in view.reports:
             if Tag.BALANCE in report.options:
@@ -95,31 +105,56 @@ def check_sequence_order(history: History, account: Account) -> None:
             history.check_rule("stream_sequence_never_decreases", earlier <= later, index=index)
 
 
+def compute_highest_balance(account: Account, send_index: int, ack_index: int,
+                            names: list[str]) -> int:
+    """Count the actions `names` that may have raised the balance, and those that had lowered it."""
+    return account.initial_balance + sum(
+        action.balance_change for action in account.list_applied_actions(*names)
+        if (action.start_index < ack_index if action.balance_change > 0
+            else action.end_index < send_index))
+
+
+def check_ack(history: History, account: Account, view: View, index: int, report: Report,
+              amount: int) -> None:
+    # A Replace may reuse its original's reservation, which a set balance does not revoke.
+    names = ["deposit", "withdraw"] + ([] if report.kind == "replaced" else ["set-balance"])
+    balance = compute_highest_balance(account, view.send_indexes[report.order_id], index, names)
+    rule = "P1_net_ack_within_balance" if account.is_net else "P1_ack_within_balance"
+    history.check_rule(rule, amount <= balance, index=index, exposure=amount, balance=balance)
+    history.coverage["acks_within_0.01_of_balance"] += balance - amount < 100
+
+
+def check_answer(history: History, index: int, report: Report, amounts: dict[str, int]) -> None:
+    options = report.options
+    reported_amounts = {"": options[Tag.RESERVED] + options[Tag.FILLED],
+                        "B": options.get(Tag.BUY_EXPOSURE), "S": options.get(Tag.SELL_EXPOSURE)}
+    for side, amount in amounts.items():
+        reported = reported_amounts[side]
+        is_bounded = options[Tag.BALANCE] > 0 and (side or len(amounts) == 1)
+        history.check_rule("P1_answer_covers_net_exposure" if side else "P1_answer_covers_exposure",
+                           reported is not None and amount <= reported
+                           and (not is_bounded or reported <= options[Tag.BALANCE]),
+                           index=index, side=side, exposure=amount, options=options)
+
+
 def check_exposure(history: History, account: Account) -> None:
-    deposits = account.list_applied_actions("deposit")
-    withdrawals = account.list_applied_actions("withdraw")
     for view in account.list_recovered_views():
-        exposure = Exposure(account, view)
+        exposures = {side: Exposure(account, view, side)
+                     for side in (["", "B", "S"] if account.is_net else [""])}
         for index, report in view.reports:
-            exposure.apply_report(report)
+            for exposure in exposures.values():
+                exposure.apply_report(report)
             if report.kind in ("canceled", "executed") and not report.is_restated:
                 history.check_rule("report_within_open_quantity",
-                                   exposure.get_open_quantity(report.order_id) >= 0, index=index)
+                                   exposures[""].get_open_quantity(report.order_id) >= 0,
+                                   index=index)
             elif report.is_ack and not report.is_restated:
-                send_index = view.send_indexes[report.order_id]
-                transfers = [action for action in deposits if action.start_index < index]
-                transfers += [action for action in withdrawals if action.end_index < send_index]
-                balance = account.initial_balance + sum(item.balance_change for item in transfers)
-                amount = exposure.compute_lower_bound(index)
-                history.check_rule("P1_ack_within_balance", amount <= balance, index=index,
-                                   exposure=amount, balance=balance)
-                history.coverage["acks_within_0.01_of_balance"] += balance - amount < 100
+                exposure = exposures.get(account.orders[report.order_id].side, exposures[""])
+                check_ack(history, account, view, index, report,
+                          exposure.compute_lower_bound(index))
             elif Tag.BALANCE in report.options:
-                amount = exposure.compute_lower_bound(index)
-                reported_amount = report.options[Tag.RESERVED] + report.options[Tag.FILLED]
-                history.check_rule("P1_answer_covers_exposure",
-                                   amount <= reported_amount <= report.options[Tag.BALANCE],
-                                   index=index, exposure=amount, options=report.options)
+                check_answer(history, index, report, {
+                    side: item.compute_lower_bound(index) for side, item in exposures.items()})
 
 
 def check_final_probe(history: History, account: Account) -> None:

@@ -1,4 +1,4 @@
-"""A restriction, limit or band binds from its confirmation until the action that lifts it."""
+"""A restriction, limit, band or suspension binds from its confirmation until the action that lifts it."""
 
 from .history import Account, Action, History
 from .ownership_checks import check_no_accepts
@@ -11,6 +11,8 @@ def is_outside_band(control: Action, symbol: str, price: int) -> bool:
 
 
 def is_forbidden(control: Action, order: Request) -> bool:
+    if control.name == "firm/suspend":
+        return True
     if control.name == "restrict":
         return bool(order.symbol == control.arguments["symbol"])
     if control.name == "set-limits":
@@ -20,7 +22,7 @@ def is_forbidden(control: Action, order: Request) -> bool:
 
 def check_controls(history: History, account: Account) -> None:
     actions = (account.list_applied_actions("restrict", "unrestrict", "set-limits")
-               + account.band_changes)
+               + account.band_changes + account.firm_changes)
     for control, lift in zip(actions[::2], actions[1::2]):
         for view in account.views:
             check_no_accepts(history, "confirmed_control_binds", view, control.end_index,

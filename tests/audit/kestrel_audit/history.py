@@ -107,6 +107,7 @@ class View:
 class Account:
     account_id: int
     initial_balance: int
+    is_net: bool = False
     views: list[View] = field(default_factory=list)
     orders: dict[int, Request] = field(default_factory=dict)
     send_indexes: dict[int, int] = field(default_factory=dict)  # First send, by order id.
@@ -117,6 +118,7 @@ class Account:
     order_trades: dict[int, list[Trade]] = field(default_factory=lambda: defaultdict(list))
     actions: list[Action] = field(default_factory=list)
     band_changes: list[Action] = field(default_factory=list)
+    firm_changes: list[Action] = field(default_factory=list)  # Suspensions and reinstatements.
     probe_order_ids: dict[str, list[int]] = field(default_factory=dict)  # By gateway address.
 
     def list_owners(self) -> list[View]:
@@ -179,7 +181,8 @@ class History:
         self._fault_periods[-1] = self._fault_periods[-1][0], event["time"]
 
     def _on_setup(self, index: int, event: Event) -> None:
-        self.accounts = {account_id: Account(account_id, event["balance"])
+        self.accounts = {account_id: Account(account_id, event["balance"],
+                                             account_id in event.get("net_account_ids", []))
                          for account_id in event["account_ids"]}
 
     def _on_session(self, index: int, event: Event) -> None:
@@ -291,7 +294,14 @@ class History:
                         index, event)
         self._actions[event["request_id"]] = action
         if "account_id" in event:
-            self.accounts[event["account_id"]].actions.append(action)
+            account = self.accounts[event["account_id"]]
+            if name == "set-balance":  # The account's transfers run one at a time.
+                action.balance_change -= account.initial_balance + sum(
+                    earlier.balance_change for earlier in account.actions if earlier.sequence)
+            account.actions.append(action)
+        elif name in ("firm/suspend", "firm/reinstate"):
+            for account in self.accounts.values():
+                account.firm_changes.append(action)
         elif name == "instrument/set-bands":
             for account in self.accounts.values():
                 account.band_changes.append(action)

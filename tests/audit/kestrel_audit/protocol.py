@@ -24,6 +24,8 @@ class Tag(IntEnum):
     STREAM_SEQUENCE = 108
     EPOCH = 109
     TRADING_DAY = 110
+    BUY_EXPOSURE = 140
+    SELL_EXPOSURE = 141
 
 
 @dataclass

@@ -31,7 +31,7 @@ class RiskDesk:
         self._cluster = cluster
         self._recorder = recorder
 
-    def run_action(self, action: str, **arguments: Any) -> dict[str, Any]:
+    def run_action(self, action: str, /, **arguments: Any) -> dict[str, Any]:
         """Repeat `action` under one request id until it is applied or refused."""
         arguments.setdefault("request_id", uuid.uuid4().hex)
         self._recorder.add_event("action", action=action, **arguments)
@@ -52,30 +52,45 @@ class RiskDesk:
             time.sleep(0.05)
         raise TimeoutError(f"{action} {arguments} has no outcome after {TIMEOUT_SECONDS} s")
 
-    def apply_action(self, action: str, **arguments: Any) -> dict[str, Any]:
+    def apply_action(self, action: str, /, **arguments: Any) -> dict[str, Any]:
         result = self.run_action(action, **arguments)
         if "error" in result:
             raise RuntimeError(f"{action} {arguments} was refused: {result['error']}")
         return result
 
-    def run_workload(self, account_id: int, seed: float, stop_event: threading.Event) -> None:
+    def run_workload(self, account_id: int, balance: int, is_net: bool, seed: float,
+                     stop_event: threading.Event) -> None:
         """Deposit too little for the order flow, so that the account stays at its limit."""
         generator = random.Random(seed)
-        weights = {"deposit": 55, "withdraw": 41, "kill": 2, "cancel-orders": 2}
+        weights = {"deposit": 55, "withdraw": 41, "kill": 2, "cancel-orders": 2, "set-balance": 2}
+        max_amounts = {"deposit": 700 if is_net else 3000, "withdraw": 1000}
         while not stop_event.wait(generator.uniform(0, 0.3)):
             [name] = generator.choices(list(weights), list(weights.values()))
+            if name == "set-balance":
+                self._set_balance(account_id, 0)
+                time.sleep(generator.choice([0, 0.2]))
+                self._set_balance(account_id, balance)
+                continue
             arguments = {"account_id": account_id, "request_id": uuid.uuid4().hex}
-            if name in ("deposit", "withdraw"):
-                max_amount = (3000 if name == "deposit" else 1000) * UNITS_PER_DOLLAR
-                arguments["amount"] = format_amount(generator.randint(1, max_amount))
+            amount = 0
+            if name in max_amounts:
+                amount = generator.randint(1, max_amounts[name] * UNITS_PER_DOLLAR)
+                arguments["amount"] = format_amount(amount)
             for _ in range(generator.choice([1, 1, 2])):
-                self.run_action(f"account/{name}", **arguments)
+                result = self.run_action(f"account/{name}", **arguments)
+            if "error" not in result:
+                balance += -amount if name == "withdraw" else amount
             if name == "kill":
                 time.sleep(generator.choice([0, 0.2]))
-                self.run_action("account/withdraw", account_id=account_id, amount="100")
+                result = self.run_action("account/withdraw", account_id=account_id, amount="100")
+                balance -= 0 if "error" in result else 100 * UNITS_PER_DOLLAR
                 self.apply_action("account/reinstate", account_id=account_id)
 
-    def run_controls(self, account_ids: list[int], symbols: list[str], seed: float,
+    def _set_balance(self, account_id: int, balance: int) -> None:
+        self.apply_action("account/set-balance", account_id=account_id,
+                          amount=format_amount(balance))
+
+    def run_controls(self, account_ids: list[int], symbols: list[str], firm_name: str, seed: float,
                      stop_event: threading.Event) -> None:
         """Set one control at a time, and lift it with the next action."""
         generator = random.Random(seed)
@@ -86,8 +101,9 @@ class RiskDesk:
                 [(f"account/{name}", {**account, **symbol}) for name in ("restrict", "unrestrict")],
                 [("account/set-limits", {**account, "max_order_quantity": quantity})
                  for quantity in (3, 0)],
-                [("instrument/set-bands", symbol | band) for band in (NARROW_BAND, WIDE_BAND)]]
-            for action, arguments in generator.choice(pairs):
+                [("instrument/set-bands", symbol | band) for band in (NARROW_BAND, WIDE_BAND)],
+                [(f"firm/{name}", {"name": firm_name}) for name in ("suspend", "reinstate")]]
+            for action, arguments in generator.choices(pairs, [4, 4, 4, 1])[0]:
                 self.apply_action(action, **arguments)
                 stop_event.wait(generator.uniform(0, 1))
 

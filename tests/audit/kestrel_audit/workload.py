@@ -46,15 +46,20 @@ class Workload:
         self._order_ids = {account_id: itertools.count(1) for account_id in self.account_ids}
         self._cursors = {account_id: Counter[int]() for account_id in self.account_ids}
         self._last_orders: dict[int, Request] = {}
+        self.net_account_ids = self.account_ids[:2]
+        self.firm_name = f"AUDIT-{first_id}"
         recorder.add_event("setup", account_ids=self.account_ids, balance=INITIAL_BALANCE,
-                           symbols=self.symbols)
+                           symbols=self.symbols, net_account_ids=self.net_account_ids)
+        desk.apply_action("firm/create", name=self.firm_name)
         for engine_id, symbol in enumerate(self.symbols):
             result = desk.apply_action("instrument/add", symbol=symbol, tick_size="0.0001",
                                        reference_price="100", engine=engine_id, **WIDE_BAND)
         self.start_sequence = int(result["sequence"])
         for account_id in self.account_ids:
-            desk.apply_action("account/create", account_id=account_id,
+            desk.apply_action("account/create", account_id=account_id, firm=self.firm_name,
                               balance=format_amount(INITIAL_BALANCE))
+        for account_id in self.net_account_ids:
+            desk.apply_action("account/set-mode", account_id=account_id, mode="net")
         usernames = (f"{prefix}{index:03}" for index in itertools.count())
 
         def create_login(*account_ids: int) -> Login:
@@ -122,7 +127,7 @@ class Workload:
             time.sleep(0.05)
         # These buys are below every sell of the workload, so they rest.
         price = 50 * UNITS_PER_DOLLAR
-        quantity, remainder = divmod(options[Tag.BALANCE] - options[Tag.FILLED], price)
+        quantity, remainder = divmod(compute_buying_power(options), price)
         orders = [Request("enter", 0, next(order_ids), 0, self.symbols[0], "B", *terms)
                   for terms in [(quantity, price), (1, remainder), (1, 1)] if min(terms) > 0]
         if any(fetch_reply(order).reason >= 0x100 for order in orders):
@@ -191,8 +196,7 @@ class Workload:
         elif report.is_end_marker:
             state.fence_cursor = Counter(report.cursor)
         elif Tag.BALANCE in report.options:
-            state.available_amount = (report.options[Tag.BALANCE] - report.options[Tag.FILLED]
-                                      - report.options[Tag.RESERVED])
+            state.available_amount = compute_buying_power(report.options)
         elif report.kind == "modified":
             if order := state.orders.get(report.order_id):
                 state.orders[order.order_id] = replace(order, quantity=report.quantity)
@@ -244,6 +248,11 @@ class Workload:
             state.orders.update((order.order_id, order) for order in orders)
         self._last_orders[state.account_id] = orders[-1]
         return orders
+
+
+def compute_buying_power(options: dict[int, int]) -> int:
+    gross_exposure = options[Tag.FILLED] + options[Tag.RESERVED]
+    return options[Tag.BALANCE] - options.get(Tag.BUY_EXPOSURE, gross_exposure)
 
 
 def draw_terms(side: str, generator: random.Random) -> tuple[int, int, str]:
