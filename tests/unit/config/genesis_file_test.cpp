@@ -67,6 +67,13 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_EQ(compute_fingerprint(loaded, 2), compute_fingerprint(genesis_, 2));
 }
 
+TEST_F(GenesisFileTest, PreservesReferenceEvents) {
+  Genesis genesis = genesis_;
+  genesis.reference_events = {{.type = 84, .body = {std::byte{1}}}, {.type = 86}};
+  ASSERT_TRUE(write_genesis(path_, genesis));
+  EXPECT_EQ(load_genesis(path_, 3).value().reference_events, genesis.reference_events);
+}
+
 TEST_F(GenesisFileTest, AcceptsAddedEnginesAndRefusesRemovedOnes) {
   EXPECT_EQ(load_genesis(path_, 4).value().engine_count, 3);
   EXPECT_EQ(load_genesis(path_, 4).value().id, load_genesis(path_, 3).value().id);

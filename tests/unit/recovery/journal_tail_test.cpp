@@ -27,5 +27,29 @@ TEST(JournalTailTest, KeepsAnIdBeyondTheChosenCapacity) {
   EXPECT_EQ(request->sequence, kill.sequence);
 }
 
+TEST(JournalTailTest, AppliesACreditMoveWholeOrNotAtAll) {
+  const Genesis genesis{.accounts = {{AccountId{1}, Money{50}}, {AccountId{2}}}};
+  RequestLog requests{genesis};
+  ExchangeState state{genesis, [](EventSpan /*events*/) {}};
+  const AuditedRequests audited_requests;
+  JournalTail tail{state, requests, audited_requests};
+  const Transfer transfer{RequestId{100}, Money{20}};
+  StreamEvent withdrawal =
+      make_event(EventType::kWithdrawal, AccountId{1}, CreditMove{transfer, AccountId{2}, true});
+  StreamEvent deposit = make_event(EventType::kDeposit, AccountId{2}, transfer);
+  withdrawal.sequence = Sequence{1};
+  deposit.sequence = Sequence{2};
+
+  tail.add_event(withdrawal);
+  EXPECT_EQ(state.find_ledger(AccountId{1})->balance, Money{50});
+  tail.add_event(deposit);
+
+  EXPECT_EQ(state.find_ledger(AccountId{1})->balance, Money{30});
+  EXPECT_EQ(state.find_ledger(AccountId{2})->balance, Money{20});
+  const CompletedRequest* const request = requests.find_request({.request_id = RequestId{100}});
+  ASSERT_NE(request, nullptr);
+  EXPECT_EQ(request->sequence, deposit.sequence);
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "channel/service_machine.h"
 #include "core/checkpoint_section.h"
@@ -969,6 +970,98 @@ TEST_F(SequencerTest, LimitChangeLeavesTheKeptFields) {
                                     .event = make_event(EventType::kLimitsChanged, kAccount,
                                                         AccountLimits{Money{5}})});
   EXPECT_EQ(events_.back().get_body<AccountLimits>(), (AccountLimits{Money{5}, 2, 0}));
+}
+
+/// Both accounts are in a firm whose limit their balances use up.
+class FirmTest : public SequencerTest {
+ protected:
+  static constexpr FirmName kName = *pad_text<FirmName>("north");
+
+  FirmTest() {
+    change_firm(101, FirmAction::kCreate, Money{2'000});
+    send_request(102, make_event(EventType::kFirmAssigned, kAccount, FirmAssignment{kName}));
+  }
+
+  void change_firm(std::uint64_t request_id, FirmAction action, Money limit = {}) {
+    send_request(request_id, make_event(EventType::kFirmChanged, kNoAccount,
+                                        FirmChange{{kName, limit}, action}));
+  }
+
+  /// Returns the event's sequence.
+  Sequence set_balance(std::uint64_t request_id, std::int64_t balance) {
+    send_request(request_id,
+                 make_event(EventType::kBalanceSet, kAccount, BalanceChange{Money{balance}}));
+    return events_.back().sequence;
+  }
+
+  void report_usage(std::uint8_t engine_index, Sequence sequence, std::uint64_t open_buys) {
+    send_message(
+        make_engine_node(EngineId{engine_index}),
+        UsageReport{.account_id = kAccount, .sequence = sequence, .buy_counter = {open_buys}});
+  }
+
+  std::int64_t get_credit() const {
+    return sequencer_->get_state()
+        .get_risk_settings()
+        .compute_credit(kAccount, get_ledger().balance)
+        .units;
+  }
+};
+
+TEST_F(FirmTest, CreditFallsOnlyWithEveryEnginesReportOfTheNewestChange) {
+  const Sequence first = set_balance(1, 100);
+  report_usage(0, first, 0);
+  const Sequence second = set_balance(2, 50);
+  report_usage(1, first, 0);
+  report_usage(0, second, 300);
+  EXPECT_EQ(get_credit(), 1'000);
+  report_usage(1, second, 400);
+  EXPECT_EQ(get_credit(), 700);
+}
+
+TEST_F(FirmTest, CreditMoveIsCheckedAgainAtItsCommit) {
+  acquire_account(kGatewayA);
+  send_request(1, make_event(EventType::kWithdrawal, kAccount,
+                             CreditMove{{.amount = Money{300}}, kOtherAccount, true}));
+  const WithdrawalDecision decision = take_withdrawal(kGatewayA);
+  send_request(2, make_event(EventType::kNextBalanceSet, kNoAccount,
+                             AccountAmount{.account_id = kAccount, .amount = Money{900}}));
+  send_message(kGatewayA, decision);
+  EXPECT_EQ(take_reply().status, RequestStatus::kFirmLimitExceeded);
+  EXPECT_EQ(take_reply(kGatewayA).status, RequestStatus::kFirmLimitExceeded);
+  EXPECT_EQ(get_ledger().balance, Money{1'000});
+}
+
+TEST_F(FirmTest, KillIsOneEventThatReachesEachAccountAndBlocksAnEarlyReinstatement) {
+  constexpr std::uint32_t kAddedCount = 2 * FirmControl{}.account_ids.size() - 1;
+  for (std::uint32_t index = 0; index < kAddedCount; ++index) {
+    send_request(1'000 + index, make_event(EventType::kAccountCreated, AccountId{1'000 + index},
+                                           AccountOpeningRequest{{}, kName}));
+  }
+  send_request(1, make_event(EventType::kAccountCreated, AccountId{1}, Transfer{}));
+  events_.clear();
+  change_firm(2, FirmAction::kKill);
+  ASSERT_EQ(events_.size(), 1);
+  std::set<AccountId> account_ids;
+  for (const FirmControl& control : harness_.peek_messages<FirmControl>(kEngine)) {
+    EXPECT_EQ(control.sequence, events_[0].sequence);
+    account_ids.insert(control.get_account_ids().begin(), control.get_account_ids().end());
+  }
+  EXPECT_EQ(account_ids.size(), kAddedCount + 2);
+  EXPECT_FALSE(account_ids.contains(AccountId{1}));
+
+  change_firm(3, FirmAction::kReinstate);
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnavailable);
+  confirm_all_commands();
+  change_firm(3, FirmAction::kReinstate);
+  EXPECT_EQ(take_reply().status, RequestStatus::kOk);
+}
+
+TEST_F(SequencerTest, NetModeIsRefusedIfTheCountersMayHaveDifferentOrigins) {
+  harness_.genesis.first_counted_generation.reset();
+  sequencer_.emplace(harness_.context, harness_.channels, sink_);
+  send_request(1, make_event(EventType::kExposureModeSet, kAccount, ExposureMode::kNet));
+  EXPECT_EQ(take_reply().status, RequestStatus::kGenerationTooOld);
 }
 
 }  // namespace
