@@ -78,7 +78,8 @@ def test_instrument_can_be_added_halted_and_rebanded(cluster, desk):
     session.enter_order(1, symbol="BRK/B", price=parse_price("130"))
     assert desk.fetch_json("instrument list")["instruments"][-1] == {
         "symbol": "BRK/B", "instrument_id": 8, "engine": 1, "halted": False,
-        "tick_size": "0.0500", "lower_band": "120.0000", "upper_band": "130.0000"}
+        "tick_size": "0.0500", "lower_band": "120.0000", "upper_band": "130.0000",
+        "max_order_quantity": 0, "max_order_notional": "0.0000"}
 
 
 def test_mass_cancel_selects_a_symbol_or_all(cluster, desk):
@@ -136,10 +137,11 @@ def test_top_accounts_are_ranked_by_filled_plus_reserved(cluster, desk):
         (3, "30.00"), (1, "20.00"), (2, "10.00")]
     assert desk.run_command("account list --after 2 --limit 2").stdout.splitlines()[3:] == [
         "account_id       balance     reserved  filled  used_percent  killed  kill_pending  "
-        "gateway",
+        "gateway    firm        available  mode   warning",
         "         3  1000000.0000  300000.0000  0.0000         30.00  false   false         "
-        "gateway-1",
-        "         4  1000000.0000       0.0000  0.0000          0.00  false   false         -"]
+        "gateway-1  default   700000.0000  gross  false",
+        "         4  1000000.0000       0.0000  0.0000          0.00  false   false         "
+        "-          default  1000000.0000  gross  false"]
 
 
 def test_import_accepts_a_spreadsheet_file_and_applies_once(desk, tmp_path):
