@@ -1,4 +1,4 @@
-"""A restriction, limit, band or suspension binds from its confirmation until the action that lifts it."""
+"""A restriction, limit, band or suspension binds from its confirmation until it is lifted."""
 
 from .history import Account, Action, History
 from .ownership_checks import check_no_accepts
