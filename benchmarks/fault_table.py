@@ -8,6 +8,7 @@ Needs an otherwise idle host with 32 CPUs. Exits with 1 if a run misses a target
 import argparse
 import dataclasses
 import json
+import math
 import pathlib
 import subprocess
 import sys
@@ -20,6 +21,8 @@ PROFILES = {
     "pinned": "--profile pinned --transport shm --client-transport shm",
     "fleet": "--profile fleet --transport udp --client-transport tcp",
 }
+# Of one gateway, because the generator cannot offer three times the capacity of a whole profile.
+SURGE_CAPACITY = 1.5e6
 OBSERVATION_SECONDS = 1  # The bench ends a fault this long after every node is healthy.
 
 FIGURES: dict[str, Callable[[Report], Any]] = {
@@ -30,6 +33,15 @@ FIGURES: dict[str, Callable[[Report], Any]] = {
     "outage_ms": lambda report: report["faults"][0]["recovery_ms"],
     "healthy_s": lambda report: (report["faults"][0]["end_second"] - OBSERVATION_SECONDS
                                  - report["faults"][0]["start_second"]),
+    "timeouts": lambda report: sum(count for cause, count in report["disconnects_by_cause"].items()
+                                   if "timeout" in cause),
+    "bystander_max_ms": lambda report: report["bystanders"]["round_trip_us"]["max"] / 1000,
+    "goodput_k": lambda report: report["surge"]["goodput_per_second"] / 1000,
+    "goodput_loss_percent": lambda report: (
+        100 - 100 * report["surge"]["goodput_per_second"] / SURGE_CAPACITY),
+    "normal_s": lambda report: (
+        math.inf if report["surge"]["recovery_ms"] is None
+        else report["surge"]["recovery_ms"] / 1000),
 }
 
 
@@ -37,11 +49,13 @@ FIGURES: dict[str, Callable[[Report], Any]] = {
 class Row:
     arguments: str
     limits: dict[str, float]  # The highest value of each of these FIGURES that meets the target.
+    profiles: tuple[str, ...] = tuple(PROFILES)
 
 
 UNDISTURBED: dict[str, float] = {"refused": 0, "elections": 0}
 CRASH: dict[str, float] = {"refused": 0, "outage_ms": 50, "healthy_s": 10}
 PAUSE: dict[str, float] = {"refused": 0, "outage_ms": 100}
+GATEWAY: dict[str, float] = {"outage_ms": 250, "timeouts": 0}
 LATE = "--warmup 20"  # The replica then needs a checkpoint, and a sequencer a journal backfill.
 
 ROWS = {
@@ -55,6 +69,15 @@ ROWS = {
     "engine-pause": Row("--duration 5 --fault engine-pause", PAUSE),
     "sequencer-pause": Row("--duration 5 --fault sequencer-pause", PAUSE),
     "partition": Row("--duration 5 --fault partition", PAUSE),
+    "gateway-crash": Row("--duration 5 --fault gateway-crash", GATEWAY),
+    "gateway-crash-sessions": Row(
+        "--duration 5 --fault gateway-crash --sessions per-account --account-count 40000", GATEWAY,
+        ("fleet",)),  # A gateway has at most 256 clients on rings.
+    "overload": Row(f"--gateways 1 --rate {SURGE_CAPACITY / 3} --duration 14 "
+                    f"--surge {3 * SURGE_CAPACITY}:1:10",
+                    {"goodput_k": math.inf, "goodput_loss_percent": 10, "normal_s": math.inf,
+                     "timeouts": 0}),
+    "huge-books": Row("--duration 8 --warmup 3 --workload huge-books", {"bystander_max_ms": 10}),
 }
 
 
@@ -99,8 +122,9 @@ def main() -> int:
     options = parser.parse_args()
     exit_code = 0
     for name in options.row or ROWS:
-        for profile in options.profile or PROFILES:
-            command = [options.kestrel, "bench", "--json", "--rate", options.rate,
+        for profile in options.profile or ROWS[name].profiles:
+            rate_arguments = [] if "--rate" in ROWS[name].arguments else ["--rate", options.rate]
+            command = [options.kestrel, "bench", "--json", *rate_arguments,
                        *PROFILES[profile].split(), *ROWS[name].arguments.split(),
                        *options.bench_arguments]
             for _ in range(options.runs):

@@ -150,7 +150,7 @@ class QuoteSource final : public StressSource {
   std::vector<std::deque<Quote>> quotes_{accounts_.size()};
 };
 
-/// Accounts that each rest the orders of 1/15 s of the whole load: 200,000 at 3M orders/s.
+/// Accounts that each rest orders for 2 s.
 class LargeBookSource final : public StressSource {
  public:
   using StressSource::StressSource;
@@ -180,7 +180,9 @@ class LargeBookSource final : public StressSource {
   }
 
   std::size_t remaining_order_count_ =
-      accounts_.size() * static_cast<std::size_t>(1 + config_.rates.rate / 15);
+      accounts_.size() *
+      (1 + static_cast<std::size_t>(2 * config_.rates.rate * config_.shape.stress.traffic_share) /
+               config_.shape.stress.account_count);
   std::size_t event_index_ = 0;
 };
 

@@ -8,7 +8,7 @@
 namespace kestrel::bench {
 namespace {
 
-constexpr std::array<WorkloadShape, 9> kShapes{{
+constexpr std::array<WorkloadShape, 10> kShapes{{
     {.name = "standard"},
     {.name = "hot-account", .top_account_share = 1.0 / 3},
     {.name = "hot-instrument", .top_instrument_share = 1.0 / 3},
@@ -17,6 +17,7 @@ constexpr std::array<WorkloadShape, 9> kShapes{{
     {.name = "net", .exposure_mode = ExposureMode::kNet},
     {.name = "at-limit", .stress = {StressKind::kQuotes, 50, 1.0 / 3}},
     {.name = "large-books", .stress = {StressKind::kLargeBooks, 10, 1.0 / 3}},
+    {.name = "huge-books", .stress = {StressKind::kLargeBooks, 3, 0.5}},
     {.name = "sweeps", .stress = {StressKind::kSweeps, 16, 0.36}},  // One report for each order.
 }};
 
