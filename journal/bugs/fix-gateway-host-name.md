@@ -1,11 +1,14 @@
 # fix-gateway-host-name: the FIX adapter never finds a gateway whose address has changed
 
-Status: open. It is a loss of service, which a restart of the adapter ends.
+Status: fixed.
 
 Found by: a model tester.
 
-Cause: The adapter resolves each name once, at its start, and all must resolve.
+Cause: The adapter resolved each name once, at its start, and all had to resolve.
 
-Fix: Not made. It should resolve a name at each connect.
+Fix: Each connect uses the newest known address and starts a lookup on another thread. One name must resolve at the start. Waiting
+for the lookup was rejected: a name server that is down would then stop every login.
 
-Test: None.
+Test: `GatewayResolverTest`.
+
+Cost: One failed connect after a change.

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -29,12 +30,7 @@ bool connect_to_rings(const FileDescriptor& socket, const sockaddr_in& tcp_addre
 
 }  // namespace
 
-Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& text) {
-  if (text.starts_with(kRingPrefix) && text.find(':', kRingPrefix.size()) != std::string::npos) {
-    return resolve_address(text.substr(kRingPrefix.size())).map([](Address address) {
-      return Address{address.native, true};
-    });
-  }
+Result<> ClientSocket::check_address(const std::string& text) {
   const std::size_t colon_index = text.rfind(':');
   const std::string port = colon_index == std::string::npos ? "" : text.substr(colon_index + 1);
   std::uint16_t port_number = 0;
@@ -42,6 +38,18 @@ Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& t
   if (std::from_chars(port.data(), port_end, port_number).ptr != port_end || port_number == 0) {
     return make_error("gateway address '{}' is not host:port with a port from 1 to 65535", text);
   }
+  return {};
+}
+
+Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& text) {
+  if (text.starts_with(kRingPrefix) && text.find(':', kRingPrefix.size()) != std::string::npos) {
+    return resolve_address(text.substr(kRingPrefix.size())).map([](Address address) {
+      return Address{address.native, true};
+    });
+  }
+  KESTREL_RETURN_IF_ERROR(check_address(text));
+  const std::size_t colon_index = text.rfind(':');
+  const std::string port = text.substr(colon_index + 1);
   const addrinfo hints{
       .ai_flags = AI_NUMERICSERV, .ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
@@ -67,8 +75,8 @@ Result<std::vector<ClientSocket::Address>> ClientSocket::resolve_addresses(
   return addresses;
 }
 
-void ClientSocket::connect(std::size_t gateway_index) {
-  const auto& [address, uses_rings] = addresses_.at(gateway_index);
+void ClientSocket::connect_to(const Address& gateway_address) {
+  const auto& [address, uses_rings] = gateway_address;
   uses_rings_ = uses_rings;
   socket_ = FileDescriptor{
       socket(uses_rings ? AF_UNIX : AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
@@ -87,6 +95,11 @@ std::size_t ClientSocket::write(Bytes bytes) {
     return 0;
   }
   return size;
+}
+
+std::size_t ClientSocket::get_queued_size() {
+  int byte_count = 0;
+  return !uses_rings_ && ioctl(socket_.get(), TIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
 }
 
 void ClientSocket::close() {

@@ -24,6 +24,8 @@ class ClientSocket final : public ClientTransport {
     bool uses_rings = false;
   };
 
+  /// Checks only the syntax of an argument of resolve_address.
+  [[nodiscard]] static Result<> check_address(const std::string& text);
   /// Resolves "host:port" to its first IPv4 address. "shm:host:port" selects rings to that gateway,
   /// which must run on this host.
   [[nodiscard]] static Result<Address> resolve_address(const std::string& text);
@@ -34,8 +36,10 @@ class ClientSocket final : public ClientTransport {
   explicit ClientSocket(std::vector<Address> addresses, bool can_sleep = true)
       : addresses_{std::move(addresses)}, can_sleep_{can_sleep} {}
 
-  void connect(std::size_t gateway_index) override;
+  void connect(std::size_t gateway_index) override { connect_to(addresses_.at(gateway_index)); }
+  void connect_to(const Address& gateway_address);
   std::size_t write(Bytes bytes) override;
+  std::size_t get_queued_size() override;
   void close() override;
 
   /// Returns the events of wait_for_event, for a caller that waits on several sockets.

@@ -18,6 +18,9 @@ class ClientTransport {
   /// a failure. After a short write, the driver calls ClientSession::flush when it can write.
   virtual std::size_t write(Bytes bytes) = 0;
 
+  /// Returns how many written bytes the gateway's host has yet to receive, or 0 if that is unknown.
+  [[nodiscard]] virtual std::size_t get_queued_size() { return 0; }
+
   /// Called once for each connect, also after on_disconnect. No further event may be delivered for
   /// that connection.
   virtual void close() = 0;

@@ -6,6 +6,7 @@
 #include "cli/command_line.h"
 #include "client/client_socket.h"
 #include "fix/adapter.h"
+#include "fix/gateway_resolver.h"
 #include "io/http_server.h"
 #include "io/json_logging.h"
 #include "io/node_routes.h"
@@ -33,35 +34,46 @@ struct Options {
 
 class SystemGatewaySocket final : public GatewaySocket {
  public:
-  explicit SystemGatewaySocket(std::vector<ClientSocket::Address> addresses)
-      : socket_{std::move(addresses)} {}
+  explicit SystemGatewaySocket(std::vector<GatewayResolver>& resolvers) : resolvers_{resolvers} {}
 
-  void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
+  void connect(std::size_t gateway_index) override {
+    connect_result_ = resolvers_.at(gateway_index).refresh_address().map([this](auto address) {
+      socket_.connect_to(address);
+    });
+  }
   std::size_t write(Bytes bytes) override { return socket_.write(bytes); }
-  void close() override { socket_.close(); }
-  Result<Bytes> read(MutableBytes buffer) override { return socket_.read(buffer); }
+  void close() override {
+    connect_result_ = {};
+    socket_.close();
+  }
+  Result<Bytes> read(MutableBytes buffer) override {
+    KESTREL_RETURN_IF_ERROR(connect_result_);
+    return socket_.read(buffer);
+  }
   pollfd get_poll_entry(bool has_output) const override {
     return socket_.get_poll_entry(has_output);
   }
 
  private:
-  ClientSocket socket_;
+  std::vector<GatewayResolver>& resolvers_;
+  ClientSocket socket_{std::vector<ClientSocket::Address>{}};
+  Result<> connect_result_;
 };
 
 class SystemRuntime final : public Runtime {
  public:
-  explicit SystemRuntime(std::vector<ClientSocket::Address> gateway_addresses)
-      : gateway_addresses_{std::move(gateway_addresses)} {}
+  explicit SystemRuntime(std::vector<GatewayResolver> resolvers)
+      : resolvers_{std::move(resolvers)} {}
 
   ClockReading read_clocks() override { return kestrel::read_clocks(); }
   std::uint64_t draw_run() override { return 0; }  // The library then draws it.
-  std::size_t get_gateway_count() const override { return gateway_addresses_.size(); }
+  std::size_t get_gateway_count() const override { return resolvers_.size(); }
   std::unique_ptr<GatewaySocket> create_gateway_socket() override {
-    return std::make_unique<SystemGatewaySocket>(gateway_addresses_);
+    return std::make_unique<SystemGatewaySocket>(resolvers_);
   }
 
  private:
-  std::vector<ClientSocket::Address> gateway_addresses_;
+  std::vector<GatewayResolver> resolvers_;
 };
 
 std::atomic<bool> is_stop_requested{false};
@@ -93,12 +105,33 @@ Result<> serve_clients(AdapterContext& context, TcpServer& server) {
   return {};
 }
 
-Result<> run_adapter(const Options& options) {
-  auto gateway_addresses = ClientSocket::resolve_addresses(options.gateways);
-  KESTREL_RETURN_IF_ERROR(gateway_addresses);
-  for (ClientSocket::Address& gateway_address : *gateway_addresses) {
-    gateway_address.uses_rings |= options.client_transport == "shm";
+/// The name of a gateway that is down may not resolve, so one gateway's name is enough.
+Result<std::vector<GatewayResolver>> create_resolvers(const Options& options) {
+  std::vector<GatewayResolver> resolvers;
+  std::size_t unresolved_count = 0;
+  for (const std::string& text : options.gateways) {
+    KESTREL_RETURN_IF_ERROR(ClientSocket::check_address(text));
+    const auto lookup = [text, uses_rings = options.client_transport == "shm"] {
+      return ClientSocket::resolve_address(text).map([=](ClientSocket::Address address) {
+        return ClientSocket::Address{address.native, address.uses_rings || uses_rings};
+      });
+    };
+    const auto address = lookup();
+    if (!address) {
+      if (++unresolved_count == options.gateways.size()) {
+        return tl::unexpected{address.error()};
+      }
+      spdlog::warn("{}", address.error().message);
+    }
+    resolvers.emplace_back(lookup, address);
   }
+  return resolvers;
+}
+
+Result<> run_adapter(const Options& options) {
+  const JsonLogging logging{options.name};
+  auto resolvers = create_resolvers(options);
+  KESTREL_RETURN_IF_ERROR(resolvers);
   const auto address = parse_socket_address(options.address, options.port);
   KESTREL_RETURN_IF_ERROR(address);
   Metrics metrics;
@@ -110,8 +143,7 @@ Result<> run_adapter(const Options& options) {
       Database::open(options.state_directory, options.is_fsync_disabled ? kWrite : kFsync);
   KESTREL_RETURN_IF_ERROR(database);
 
-  const JsonLogging logging{options.name};
-  SystemRuntime runtime{*gateway_addresses};
+  SystemRuntime runtime{std::move(*resolvers)};
   AdapterContext context{**database, runtime, options.currency, metrics};
   HttpServer http_server;
   if (options.http_port != 0) {
