@@ -26,7 +26,7 @@ The cost is a weaker rule for plain clients: a login that still waits can take t
 `unavailable` whenever the gateway has not yet seen the previous login.
 
 Of n simultaneous logins for one account, each round grants one, so they make up to n(n+1)/2 requests. Each needs valid credentials.
-A limit on admission belongs in `LoginAdmission::has_due_logins`.
+A gateway [now limits them](failover-storms.md) to four in flight.
 
 ## Structure
 

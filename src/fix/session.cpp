@@ -22,7 +22,8 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
                .gateway_count = context.runtime.get_gateway_count(),
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
                .run = context.runtime.draw_run(),
-               .client_token = context.client_token ^ std::hash<std::string>{}(get_username())},
+               .client_token = context.client_token ^ std::hash<std::string>{}(get_username()),
+               .max_output_delay = Duration::max()},
               *this,
               tracker_,
               this},

@@ -23,6 +23,8 @@ class WorkList {
 
   [[nodiscard]] bool is_empty() const { return elements_.empty(); }
 
+  [[nodiscard]] const Element& get_first() const { return elements_.front(); }
+
   /// Removes each element and passes it to `handler`, which may destroy any element. An element
   /// that is added again after its turn stays for the next call. Elements beyond `max_count` come
   /// first in the next call.

@@ -131,7 +131,8 @@ BatchStatus TcpServer::deliver_events(ConnectionHandler& handler, LoopClock& clo
   if (events.empty()) {
     return status;
   }
-  bool is_listener_ready = false;
+  // In a backlog, epoll reports the listener only once for each pass over all ready connections.
+  bool is_listener_ready = status == BatchStatus::kFull && !accept_retry_time_;
   for (const epoll_event& event : events) {
     if (event.data.u64 == kListenerToken) {
       is_listener_ready = true;

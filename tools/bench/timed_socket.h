@@ -30,6 +30,7 @@ class TimedSocket final : public ClientTransport {
 
   void connect(std::size_t gateway_index) override;
   std::size_t write(Bytes bytes) override;
+  std::size_t get_queued_size() override { return socket_.get_queued_size(); }
   void close() override;
 
   /// Returns the filled prefix of `buffer`, or why the connection ended.

@@ -6,13 +6,25 @@
 #include <utility>
 
 #include "core/reference_data.h"
+#include "wire/heartbeat_interval.h"
 #include "wire/ouch_order_hint.h"
 
 namespace kestrel {
+namespace {
+
+ClientSessionConfig assign_run(ClientSessionConfig config) {
+  if (config.run == 0) {
+    std::random_device device;
+    config.run = std::uniform_int_distribution<std::uint64_t>{1, soup::kRunLimit - 1}(device);
+  }
+  return config;
+}
+
+}  // namespace
 
 ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport& transport,
                              ClientListener& listener, ClientTap* tap)
-    : config_{config},
+    : config_{assign_run(config)},
       transport_{transport},
       listener_{listener},
       tap_{tap},
@@ -22,10 +34,6 @@ ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport&
                  gateway_index_, config.gateway_count);
   KESTREL_ASSERT(config.account_count >= 1 && config.account_count <= kMaxAccountsPerLogin,
                  "account_count {}", config.account_count);
-  if (config_.run == 0) {
-    std::random_device device;
-    config_.run = std::uniform_int_distribution<std::uint64_t>{1, soup::kRunLimit - 1}(device);
-  }
   accounts_.reserve(config.account_count);
   for (std::size_t index = 0; index < config.account_count; ++index) {
     accounts_.emplace_back(index, order_pool_, writer_, listener_);
@@ -39,7 +47,7 @@ SubmitResult<> ClientSession::check_submit(std::uint8_t account_index) const {
   if (account_index >= accounts_.size()) {
     return tl::unexpected{SubmitError::kUnknownAccount};
   }
-  if (writer_.get_size() >= config_.max_output_bytes) {
+  if (writer_.get_size() / 2 >= config_.max_output_bytes) {
     return tl::unexpected{SubmitError::kBackPressure};
   }
   return {};
@@ -51,12 +59,20 @@ auto ClientSession::submit_request(const auto& request, auto... arguments) {
   });
 }
 
-SubmitResult<OrderId> ClientSession::enter_order(const ouch::EnterOrder& request) {
+// Shedding an order here costs the exchange nothing, and shortens the wait of every later cancel.
+SubmitResult<OrderId> ClientSession::submit_order(const auto& request) {
+  if (writer_.get_size() >= config_.max_output_bytes || output_monitor_.is_late()) [[unlikely]] {
+    return tl::unexpected{SubmitError::kBackPressure};
+  }
   return submit_request(request);
 }
 
+SubmitResult<OrderId> ClientSession::enter_order(const ouch::EnterOrder& request) {
+  return submit_order(request);
+}
+
 SubmitResult<OrderId> ClientSession::replace_order(const ouch::ReplaceOrder& request) {
-  return submit_request(request);
+  return submit_order(request);
 }
 
 SubmitResult<> ClientSession::cancel_order(const ouch::CancelOrder& request) {
@@ -145,8 +161,9 @@ void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
   if (!result) {
     on_protocol_error(soup::get_error_message(result.error()), now);
   } else if (state_ == State::kLoggedIn) {
-    deadline_ = now + config_.silence_timeout;
+    deadline_ = now + backoff_.get_silence_timeout(now);
     is_deadline_extended_ = false;
+    output_monitor_.update_state(writer_, transport_, now);
   }
   listener_.rethrow_exception();
 }
@@ -189,7 +206,7 @@ void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
     on_debug(packet.payload, now);
   } else if (packet.type == kServerHeartbeat) {
     // Before Login Accepted, the grants are pending. Another login would only queue behind them.
-    deadline_ = std::max(deadline_, now + config_.silence_timeout);
+    deadline_ = std::max(deadline_, now + backoff_.get_silence_timeout(now));
   } else {
     on_protocol_error("unexpected SoupBinTCP packet type", now);
   }
@@ -198,6 +215,9 @@ void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
 void ClientSession::on_debug(Bytes payload, MonotonicTime now) {
   const std::string_view text{reinterpret_cast<const char*>(payload.data()), payload.size()};
   is_login_disabled_ |= text == soup::kLoginDisabledText;
+  if (const auto interval = soup::decode_heartbeat_interval(text)) {
+    backoff_.set_heartbeat_interval(*interval);
+  }
   if (!text.starts_with(soup::kGrantPrefix)) {
     return;
   }

@@ -9,6 +9,8 @@
 #include "client/client_listener.h"
 #include "client/client_tap.h"
 #include "client/client_transport.h"
+#include "client/failover_backoff.h"
+#include "client/output_delay_monitor.h"
 #include "client/submit_result.h"
 #include "core/time.h"
 
@@ -20,10 +22,11 @@ struct ClientSessionConfig {
   std::size_t account_count = 1;  // Of the login; at most 256.
   std::size_t gateway_count = 1;
   std::size_t first_gateway_index = 0;
-  Duration silence_timeout = 300ms;  // Gateways send a heartbeat every 100 ms.
+  Duration silence_timeout = 300ms;  // The least; see FailoverBackoff.
   Duration login_timeout = 1s;       // From connect to Login Accepted; heartbeats extend it.
-  Duration retry_interval = 50ms;    // The delay after every gateway has failed in turn.
+  Duration retry_interval = 50ms;    // Bounds the first delay after every gateway has failed.
   Duration heartbeat_interval = 1s;
+  /// Enter and Replace are refused at this size of unwritten output, other requests at twice it.
   std::size_t max_output_bytes = 4 << 20;
   /// Identifies this object's logins, so no other object may use the same value. 0 selects a random
   /// one; set it only to make a test reproducible.
@@ -31,6 +34,8 @@ struct ClientSessionConfig {
   /// Identifies the client in a grant's prior_epoch, if the client outlives this object. No other
   /// client may use the same value. 0 selects `run`.
   std::uint64_t client_token = 0;
+  /// Enter and Replace are also refused while output waits for longer; see OutputDelayMonitor.
+  Duration max_output_delay = 250ms;
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The
@@ -144,6 +149,7 @@ class ClientSession {
   enum class State : std::uint8_t { kDisconnected, kLoggingIn, kLoggedIn };
 
   [[nodiscard]] SubmitResult<> check_submit(std::uint8_t account_index) const;
+  [[nodiscard]] SubmitResult<OrderId> submit_order(const auto& request);
   auto submit_request(const auto& request, auto... arguments);
 
   /// Prefetches for the first packets of `bytes`, and returns the bytes after them.
@@ -188,6 +194,8 @@ class ClientSession {
   CatchingListener listener_;
   ClientTap* tap_;
   RequestWriter writer_;
+  OutputDelayMonitor output_monitor_{config_.max_output_delay};
+  FailoverBackoff backoff_{config_.silence_timeout, config_.retry_interval, config_.run};
   soup::PacketReader reader_;
   ClientOrderPool order_pool_;
   std::vector<ClientAccount> accounts_;

@@ -60,6 +60,9 @@ void ClientSession::on_timeout(MonotonicTime now) {
       !std::exchange(is_deadline_extended_, true)) {
     deadline_ = now + config_.silence_timeout;
   } else {
+    if (state_ == State::kLoggedIn) {
+      backoff_.on_silence(now);
+    }
     fail_over(state_ == State::kLoggedIn ? "silence_timeout expired" : "login_timeout expired",
               now);
   }
@@ -116,6 +119,7 @@ void ClientSession::open_connection(MonotonicTime now) {
   deadline_ = now + config_.login_timeout;
   is_deadline_extended_ = false;
   is_login_disabled_ = false;
+  backoff_.set_heartbeat_interval({});
   login_grants_.assign(accounts_.size(), std::nullopt);
   reader_.reset();
   soup::LoginRequest request{config_.username, config_.password, position_.session_name,
@@ -152,6 +156,7 @@ void ClientSession::close_connection(std::string_view cause) {
   state_ = State::kDisconnected;
   is_login_written_ = false;
   writer_.clear();
+  output_monitor_ = OutputDelayMonitor{config_.max_output_delay};
   transport_.close();
   listener_.invoke_callback<&ClientListener::on_connection_closed>(gateway_index_, cause);
 }
@@ -175,7 +180,8 @@ void ClientSession::fail_over(std::string_view cause, MonotonicTime now) {
     const std::size_t retry_index = failure_count_ - gateway_count;
     const bool starts_round = retry_index % 2 == 0 || gateway_count == 1;
     offset = starts_round ? 0 : select_gateway_offset(config_, retry_index / 2);
-    deadline_ += starts_round ? config_.retry_interval : 0s;
+    const std::size_t round_index = gateway_count == 1 ? retry_index : retry_index / 2;
+    deadline_ += starts_round ? backoff_.draw_retry_delay(round_index) : 0s;
   }
   gateway_index_ = (preferred_gateway_index_ + offset) % gateway_count;
 }

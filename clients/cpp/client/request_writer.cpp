@@ -29,6 +29,7 @@ void RequestWriter::append_empty_packet(soup::PacketType type) {
 std::size_t RequestWriter::write_to(ClientTransport& transport) {
   const std::size_t written_size = transport.write({buffer_.data() + begin_offset_, get_size()});
   begin_offset_ += written_size;
+  written_size_ += written_size;
   if (begin_offset_ >= get_size()) {  // Compaction copies no more bytes than were written.
     std::memmove(buffer_.data(), buffer_.data() + begin_offset_, get_size());
     end_offset_ -= begin_offset_;
@@ -40,6 +41,7 @@ std::size_t RequestWriter::write_to(ClientTransport& transport) {
 void RequestWriter::clear() {
   begin_offset_ = 0;
   end_offset_ = 0;
+  written_size_ = 0;
 }
 
 void RequestWriter::grow_buffer(std::size_t free_size) {

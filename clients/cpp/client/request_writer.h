@@ -30,6 +30,8 @@ class RequestWriter {
   void clear();
 
   [[nodiscard]] std::size_t get_size() const { return end_offset_ - begin_offset_; }
+  /// Counts the bytes written since the last `clear`.
+  [[nodiscard]] std::uint64_t get_written_size() const { return written_size_; }
 
  private:
   MutableBytes reserve_bytes(std::size_t size) {
@@ -46,6 +48,7 @@ class RequestWriter {
   ByteBuffer buffer_;
   std::size_t begin_offset_ = 0;
   std::size_t end_offset_ = 0;
+  std::uint64_t written_size_ = 0;
 };
 
 }  // namespace kestrel

@@ -8,7 +8,7 @@ namespace kestrel {
 /// Why a request was refused locally. Nothing was sent and no order id was used.
 enum class SubmitError : std::uint8_t {
   kNotReady,        // Retry after ClientListener::on_account_ready.
-  kBackPressure,    // Unwritten output has reached max_output_bytes.
+  kBackPressure,    // Output has reached max_output_bytes or max_output_delay.
   kUnknownAccount,  // account_index is not below account_count.
   kUnknownOrder,    // The order to replace or modify is neither open nor unanswered.
   kInvalidOrderId,  // order_id is below the account's next id, or the ids are exhausted.

@@ -65,7 +65,7 @@ class Client:
                     time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
                     order_id: int = 0, account_index: int = 0) -> int:
         """Send a limit order and return its id. An `order_id` of 0 selects the next one."""
-        return self._get_writable_account(account_index).submit_request(EnterOrder(
+        return self._get_writable_account(account_index, is_order=True).submit_request(EnterOrder(
             order_id, side, quantity, symbol, price, time_in_force,
             client_order_id=client_order_id, account_index=account_index))
 
@@ -74,7 +74,7 @@ class Client:
                       time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
                       order_id: int = 0, account_index: int = 0) -> int:
         """Send a replace and return the new id. `quantity` includes the chain's executions."""
-        return self._get_writable_account(account_index).submit_request(ReplaceOrder(
+        return self._get_writable_account(account_index, is_order=True).submit_request(ReplaceOrder(
             original_order_id, order_id, quantity, price, time_in_force,
             client_order_id=client_order_id, account_index=account_index))
 
@@ -198,9 +198,9 @@ class Client:
             raise IndexError(f"account_index {account_index} is not from 0 to {len(accounts) - 1}")
         return accounts[account_index]
 
-    def _get_writable_account(self, account_index: int) -> Account:
+    def _get_writable_account(self, account_index: int, is_order: bool = False) -> Account:
         self._session.require_running()
-        self._session.require_output_capacity()
+        self._session.require_output_capacity(is_order)
         return self._get_account(account_index)
 
     def _process_until(self, condition: Callable[[], bool], timeout: float) -> bool:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from . import ouch, soup
 from .account import Account
+from .backoff import FailoverBackoff
 from .connection import Address, Connection
 from .errors import BackPressureError, DecodeError, StoppedError
 from .events import ConnectionClosed, Event, Stopped, StopReason
@@ -21,11 +22,11 @@ from .values import RejectReason
 class SessionConfig:
     """Times are in seconds."""
 
-    silence_timeout: float = 0.3  # Gateways send a heartbeat every 0.1 s.
+    silence_timeout: float = 0.3  # The least; it grows after a silence and at a busy gateway.
     login_timeout: float = 1.0  # From connect to Login Accepted; heartbeats extend it.
-    retry_interval: float = 0.05  # The delay after every gateway has failed in turn.
+    retry_interval: float = 0.05  # Bounds the first delay after every gateway has failed in turn.
     heartbeat_interval: float = 1.0
-    max_output_bytes: int = 4 << 20
+    max_output_bytes: int = 4 << 20  # For Enter and Replace; other requests may use twice it.
     return_interval: float = 30.0  # Between attempts to return after a failover; 0 for never.
 
 
@@ -52,6 +53,7 @@ class Session:
         self._is_logged_in = False
         self._is_login_disabled = False  # By a debug packet of the current connection.
         self._run = 1 + secrets.randbelow(soup.RUN_LIMIT - 1)  # Identifies this object's logins.
+        self._backoff = FailoverBackoff(config.silence_timeout, config.retry_interval, self._run)
         self._login_number = 0  # Of the newest login that was not a resume.
         self._session_login_number = 0  # Of the login that started the session of `_position`.
         self._login_grants: dict[int, soup.Grant] = {}  # By account index, for Login Accepted.
@@ -86,8 +88,9 @@ class Session:
         if self._stop_reason is not None:
             raise StoppedError(self._stop_reason.value)
 
-    def require_output_capacity(self) -> None:
-        if self._connection and len(self._connection.output) >= self._config.max_output_bytes:
+    def require_output_capacity(self, is_order: bool = False) -> None:
+        max_size = self._config.max_output_bytes * (1 if is_order else 2)
+        if self._connection and len(self._connection.output) >= max_size:
             raise BackPressureError(f"{len(self._connection.output)} bytes are unwritten")
 
     def process_events(self, timeout: float) -> None:
@@ -178,6 +181,8 @@ class Session:
             self._is_deadline_extended = True
             self._deadline = now + silence_timeout
         else:
+            if self._is_logged_in:
+                self._backoff.on_silence(now)
             timeout_name = "silence_timeout" if self._is_logged_in else "login_timeout"
             self._fail_over(f"{timeout_name} expired")
 
@@ -196,8 +201,12 @@ class Session:
             self._resumable_gateway_index = None
         else:
             if data and self._is_logged_in:
-                self._deadline = time.monotonic() + self._config.silence_timeout
+                self._deadline = self._get_silence_deadline()
                 self._is_deadline_extended = False
+
+    def _get_silence_deadline(self) -> float:
+        now = time.monotonic()
+        return now + self._backoff.get_silence_timeout(now)
 
     def _on_packet(self, packet_type: bytes, payload: bytes) -> None:
         if packet_type == soup.SEQUENCED_DATA and self._is_logged_in:
@@ -214,12 +223,14 @@ class Session:
             self._on_debug(payload)
         elif packet_type == soup.SERVER_HEARTBEAT:
             # Before Login Accepted, the grants are pending. Another login would queue behind them.
-            self._deadline = max(self._deadline, time.monotonic() + self._config.silence_timeout)
+            self._deadline = max(self._deadline, self._get_silence_deadline())
         else:
             raise DecodeError(f"unexpected SoupBinTCP packet type {packet_type!r}")
 
     def _on_debug(self, payload: bytes) -> None:
         self._is_login_disabled |= payload == soup.LOGIN_DISABLED
+        if (interval := soup.decode_heartbeat_interval(payload)) is not None:
+            self._backoff.heartbeat_interval = interval
         if payload.startswith(soup.GRANT_PREFIX):
             grant = soup.decode_grant(payload)
             self._login_grants[grant.account_index] = grant
@@ -356,6 +367,7 @@ class Session:
         self._connection.flush()
         self._reader = soup.PacketReader()
         self._login_grants.clear()
+        self._backoff.heartbeat_interval = 0.0
         self._is_login_disabled = False
         self._is_deadline_extended = False
         self._deadline = time.monotonic() + self._config.login_timeout
@@ -389,7 +401,8 @@ class Session:
             offset = self._select_gateway_offset(self._failure_count - 1)
         elif retry_index % 2 == 0 or gateway_count == 1:
             offset = 0
-            self._deadline = time.monotonic() + self._config.retry_interval
+            round_index = retry_index if gateway_count == 1 else retry_index // 2
+            self._deadline = time.monotonic() + self._backoff.draw_retry_delay(round_index)
         else:
             offset = self._select_gateway_offset(retry_index // 2)
         self.gateway_index = (self._preferred_gateway_index + offset) % gateway_count

@@ -25,6 +25,7 @@ SESSION_UNAVAILABLE = b"S"
 REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
 EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 GRANT_PREFIX = b"grant="
+HEARTBEAT_INTERVAL_PREFIX = b"heartbeat_interval_ms="
 LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
 
 _RUN_DIGITS = string.digits + string.ascii_uppercase
@@ -70,6 +71,13 @@ def make_numbered_position(run: int, number: int, is_reconnect: bool) -> Session
 
 def encode_grant(grant: Grant) -> bytes:
     return encode_packet(DEBUG, GRANT_PREFIX + b"%d,%d,%d" % grant)
+
+
+def decode_heartbeat_interval(payload: bytes) -> float | None:
+    """Return the seconds that a debug packet announces, or None for any other packet."""
+    value = payload.removeprefix(HEARTBEAT_INTERVAL_PREFIX)
+    is_valid = value != payload and value.isdigit() and len(value) <= 5
+    return int(value) / 1000 if is_valid else None
 
 
 def decode_grant(payload: bytes) -> Grant:

@@ -8,9 +8,10 @@ import pytest
 from mock_gateway import CONFIG, PASSWORD, MockGateway, open_order
 
 from kestrel_client import (
-    Accepted, AccountReady, Client, ConnectionClosed, RecoveryOutcome, Rejected, RejectReason,
-    SessionConfig, Stopped, StoppedError, StopReason, soup,
+    Accepted, AccountReady, BackPressureError, Canceled, Client, ConnectionClosed, RecoveryOutcome,
+    Rejected, RejectReason, SessionConfig, Side, Stopped, StoppedError, StopReason, soup,
 )
+from kestrel_client.backoff import FailoverBackoff
 from kestrel_client.probe import GatewayProbe
 
 FOREIGN_ORDER = Accepted(50, "B", 100, "AB", 5)
@@ -268,3 +269,40 @@ def test_heartbeat_extends_the_login_timeout(monkeypatch):
             assert not is_readable()
             advance_time(70)
             assert connection.recv(4096) == b""
+
+
+def test_retry_delay_and_silence_timeout_back_off():
+    backoff = FailoverBackoff(silence_timeout=1, retry_interval=1, seed=1)
+    for round_index, max_delay in enumerate([1, 2, 4, 8, 8]):
+        assert max_delay / 2 <= backoff.draw_retry_delay(round_index) <= max_delay
+    assert len({FailoverBackoff(1, 1, seed).draw_retry_delay(0) for seed in range(20)}) == 20
+    for expected_timeout in [2, 4, 8, 8]:
+        backoff.on_silence(now=100)
+        assert backoff.get_silence_timeout(now=100) == expected_timeout
+    assert [backoff.get_silence_timeout(now) for now in (105, 110, 115, 999)] == [4, 2, 1, 1]
+
+
+def test_waits_three_announced_heartbeat_intervals(addresses, exchange, monkeypatch):
+    config = SessionConfig(silence_timeout=30, login_timeout=30)
+    with Client(addresses, "USER", PASSWORD, config=config) as client:
+        send_packets(exchange, (soup.DEBUG, soup.HEARTBEAT_INTERVAL_PREFIX + b"60000"))
+        open_order(client)
+        with exchange.lock:
+            exchange.drops_output = True
+        client.poll_events()
+        read_clock = time.monotonic
+        for offset in range(5, 185, 5):
+            monkeypatch.setattr(time, "monotonic", lambda offset=offset: read_clock() + offset)
+            has_closed = any(isinstance(event, ConnectionClosed) for event in client.poll_events())
+            assert has_closed == (offset == 180)
+
+
+def test_cancel_passes_when_orders_get_back_pressure(addresses):
+    config = SessionConfig(silence_timeout=30, login_timeout=30, max_output_bytes=500)
+    with Client(addresses, "USER", PASSWORD, config=config) as client:
+        with client.batch_requests():
+            with pytest.raises(BackPressureError):
+                for _ in range(100):
+                    order_id = client.enter_order("AB", Side.BUY, 100, 5)
+            client.cancel_order(order_id)
+        client.wait_for_event(Canceled, order_id=order_id)

@@ -11,7 +11,10 @@
 namespace kestrel::gateway {
 namespace {
 
-constexpr std::size_t kMaxLoginsPerPoll = 16;
+constexpr std::size_t kMaxAccountsPerPoll = 16;  // The last login of a poll may exceed it.
+// While output waits for longer, one login passes in each kMaxAdmissionInterval.
+constexpr Duration kMaxOutputDelay = 10ms;
+constexpr Duration kMaxAdmissionInterval = 1ms;
 constexpr std::size_t kMaxAbandonedLoginCount = 1024;
 constexpr Duration kReductionTimeout = 50ms;
 // The client libraries request this session before they leave a working one for this gateway.
@@ -49,6 +52,7 @@ bool LoginAdmission::on_login_request(Connection& connection, Bytes payload) {
   if (request->session_name == kProbeSessionName) {
     health_.probe_account_services(now_.monotonic);
   }
+  connection.is_numbered = numbering.has_value();
   connection.pending_login = waiting_logins_.insert(
       waiting_logins_.end(), {.request = *request,
                               .numbering = numbering,
@@ -78,6 +82,9 @@ void LoginAdmission::on_early_packet(Connection& connection, const soup::Packet&
 // engine has every confirmed change of the login, and SessionTable handles the others.
 void LoginAdmission::on_login_waiting(Connection& connection) {
   const auto login = *connection.pending_login;
+  // Only its turn is missing. A client that gave up now would queue again, here or elsewhere.
+  connection.reports_waits |=
+      connection.is_numbered && context_.stream.has_passed_read_barrier(login->barrier);
   if (login->check_time || !sessions_.has_session(login->request.session_name)) {
     return;
   }
@@ -104,7 +111,11 @@ void LoginAdmission::on_connection_closed(Connection& connection) {
 }
 
 void LoginAdmission::decide_due_logins() {
-  for (std::size_t count = 0; count < kMaxLoginsPerPoll && has_due_logins(); ++count) {
+  for (std::size_t account_count = 0; account_count < kMaxAccountsPerPoll && has_due_logins();) {
+    const Login* const credentials =
+        context_.stream.get_reference_data().find_login(waiting_logins_.front().request.username);
+    account_count += credentials == nullptr ? 1 : std::max(credentials->account_ids.size(), 1UL);
+    admission_time_ = now_.monotonic;
     decide_or_delay_login(waiting_logins_.begin());
   }
 }
@@ -126,6 +137,11 @@ void LoginAdmission::run_timers() {
   if (!delayed_logins_.empty()) {
     context_.request_timer(*delayed_logins_.front().check_time);
   }
+}
+
+bool LoginAdmission::must_wait_for_output() const {
+  return sessions_.get_output_delay() >= kMaxOutputDelay &&
+         now_.monotonic - admission_time_ < kMaxAdmissionInterval;
 }
 
 bool LoginAdmission::must_wait_for_reductions(const PendingLogin& login) const {

@@ -15,7 +15,8 @@ namespace kestrel::gateway {
 ///
 /// A login waits for its read barrier, so that it is checked with every credential committed before
 /// it, and then possibly for the throttle of its address. has_due_logins is the gate that each new
-/// session passes, and so sets their rate.
+/// session passes. Logins use the time that the sessions leave: while their output is late, only a
+/// minimum rate passes. See journal/failover-storms.md.
 class LoginAdmission {
  public:
   /// Receives each authenticated login. Its connection is null if it closed behind a cancel.
@@ -37,13 +38,14 @@ class LoginAdmission {
   [[nodiscard]] bool has_due_logins() const {
     return !waiting_logins_.empty() &&
            context_.stream.has_passed_read_barrier(waiting_logins_.front().barrier) &&
-           !must_wait_for_reductions(waiting_logins_.front());
+           !must_wait_for_output() && !must_wait_for_reductions(waiting_logins_.front());
   }
   /// Decides a bounded share of the due logins.
   void decide_due_logins();
   void run_timers();
 
  private:
+  [[nodiscard]] bool must_wait_for_output() const;
   /// Returns whether `login` would drop the reductions of a client that has left. It delays the
   /// logins behind it too, but only for a bounded time.
   [[nodiscard]] bool must_wait_for_reductions(const PendingLogin& login) const;
@@ -68,6 +70,7 @@ class LoginAdmission {
   std::list<PendingLogin> waiting_logins_;  // Ordered by barrier.
   std::list<PendingLogin> delayed_logins_;  // Ordered by check_time.
   std::size_t abandoned_login_count_ = 0;   // Of both lists.
+  MonotonicTime admission_time_;            // Of the newest decision by decide_due_logins.
   LoginThrottle login_throttle_;
   FailedLogins failed_logins_;
 };

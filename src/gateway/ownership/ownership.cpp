@@ -8,6 +8,9 @@ namespace {
 // The time between a killed account's probes, while a request waits for one and while none does.
 constexpr Duration kKillProbeInterval = 5ms;
 constexpr Duration kIdleKillProbeInterval = 1s;
+// A grant makes every other request for its account conflict and repeat, so n logins would make
+// n * (n + 1) / 2 requests without a limit.
+constexpr std::size_t kMaxLoginRequestsPerAccount = 4;
 
 Epoch get_next_epoch(Epoch epoch) { return Epoch{to_underlying(epoch) + 1}; }
 
@@ -45,7 +48,8 @@ Account& Ownership::request_account(AccountId account_id, Client& client,
                             .input_time = terms.input_position.time,
                             .claim = {.start_time = context_.now.monotonic,
                                       .cancel_on_disconnect = cancel_on_disconnect}};
-  send_login_request(candidates_.emplace(account_id, candidate)->second);
+  candidates_.emplace(account_id, candidate);
+  send_due_login_requests(account_id);
   return account;
 }
 
@@ -98,6 +102,7 @@ Ownership::Claim& Ownership::get_claim(const Account& account) {
 void Ownership::release_account(Account& account) {
   if (const auto entry = find_candidate(account); entry != candidates_.end()) {
     candidates_.erase(entry);
+    send_due_login_requests(account.get_id());
   } else if (account.get_state() != AccountState::kMoved) {
     stream_.cancel_ledger_load(account.get_id());
     claims_.erase(account.get_id());
@@ -125,6 +130,7 @@ void Ownership::on_login_reply(const ConditionalLoginReply& reply) {
     return;
   }
   const Candidate candidate = candidates_.extract(entry).mapped();
+  send_due_login_requests(account_id);
   Account& account = candidate.account;
   if (!has_taken_account(reply.acquire)) {
     move_count_.add();
@@ -345,6 +351,16 @@ std::uint64_t Ownership::start_request(Claim& claim) {
   claim.send_time = context_.now.monotonic;
   claim.probe_time = MonotonicTime::max();
   return claim.tag;
+}
+
+void Ownership::send_due_login_requests(AccountId account_id) {
+  const auto [first, last] = candidates_.equal_range(account_id);
+  std::size_t count = 0;
+  for (auto entry = first; entry != last && count < kMaxLoginRequestsPerAccount; ++entry, ++count) {
+    if (entry->second.claim.tag == 0) {
+      send_login_request(entry->second);
+    }
+  }
 }
 
 void Ownership::send_login_request(Candidate& candidate) {

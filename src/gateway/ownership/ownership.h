@@ -107,6 +107,8 @@ class Ownership {
   [[nodiscard]] Claim& get_claim(const Account& account);
   /// Returns the tag of the claim's next request, which the caller must send.
   [[nodiscard]] std::uint64_t start_request(Claim& claim);
+  /// Sends the first request of each candidate of `account_id` whose turn has come.
+  void send_due_login_requests(AccountId account_id);
   void send_login_request(Candidate& candidate);
   /// Returns whether the request has been repeated.
   bool resolve_conflict(Candidate& candidate, LoginOrdinal conflict_ordinal);
@@ -127,7 +129,7 @@ class Ownership {
   std::uint64_t acquire_count_ = 0;
   std::optional<MonotonicTime> channel_reset_time_;     // The sequencer channel's newest.
   boost::unordered_flat_map<AccountId, Claim> claims_;  // Of the current accounts.
-  Candidates candidates_;
+  Candidates candidates_;  // Those of one account are in the order of their admission.
   std::set<std::pair<MonotonicTime, AccountId>> kill_probes_;
   std::deque<DelayedCancel> delayed_cancels_;  // Ordered by `send_time`.
   Metric& reacquire_count_;

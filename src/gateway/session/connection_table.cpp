@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "wire/heartbeat_interval.h"
+
 namespace kestrel::gateway {
 namespace {
 
@@ -14,6 +16,9 @@ constexpr std::size_t kMaxTimersPerPoll = 16;
 constexpr Duration kHeartbeatIntervalPerConnection = 500us;
 // The FIX adapter, which sends a client token, has no setting for its silence_timeout of 300 ms.
 constexpr Duration kMaxTokenHeartbeatInterval = 100ms;
+// Each further group of this size adds 100 ms to the interval of numbered logins. That limits their
+// heartbeats to 20,000 a second, or about an eighth of a CPU.
+constexpr std::ptrdiff_t kConnectionsPerIntervalStep = 2000;
 
 }  // namespace
 
@@ -96,9 +101,10 @@ void ConnectionTable::write_control_output(Connection& connection) {
 }
 
 void ConnectionTable::flush_heartbeats(bool has_written) {
+  std::size_t overdue_count = 0;
   due_heartbeats_.drain_ready(
-      [this](const Connection& connection) {
-        return transport_.is_connection_ready(connection.id);
+      [&](const Connection& connection) {
+        return is_write_due(connection.id, connection.send_time, overdue_count);
       },
       [&](Connection& connection) {
         has_written = true;
@@ -226,13 +232,13 @@ void ConnectionTable::on_timer(Connection& connection) {
     if (now - connection.send_time >= interval) {
       send_heartbeat(connection);
     }
-    return schedule_timer(connection, connection.send_time + interval);
+    return schedule_timer(connection, connection.send_time + get_heartbeat_interval(connection));
   }
-  schedule_timer(connection, now + interval);
   if (is_logging_in && connection.reports_waits && !connection.is_blocked) {
-    soup::append_packet(connection.control_output, soup::PacketType::kServerHeartbeat);
+    append_heartbeat(connection);
     write_control_output(connection);
   }
+  schedule_timer(connection, now + get_heartbeat_interval(connection));
   if (connection.pending_login) {
     listener_.on_login_waiting(connection);
   }
@@ -243,16 +249,29 @@ void ConnectionTable::send_heartbeat(Connection& connection) {
   if (connection.session->reports.has_backlog() || !connection.control_output.empty()) {
     connection.session->mark_dirty();  // Also if other sessions' reports delayed the last one.
   } else {
-    soup::append_packet(connection.control_output, soup::PacketType::kServerHeartbeat);
+    append_heartbeat(connection);
     due_heartbeats_.add(connection);
   }
 }
 
+void ConnectionTable::append_heartbeat(Connection& connection) const {
+  const Duration interval =
+      std::min(kMaxTokenHeartbeatInterval * (1 + connection_count_ / kConnectionsPerIntervalStep),
+               kMaxHeartbeatInterval);
+  if (connection.is_numbered &&
+      interval != std::max(connection.announced_interval, kMaxTokenHeartbeatInterval)) {
+    connection.announced_interval = interval;
+    soup::append_debug(connection.control_output, soup::encode_heartbeat_interval(interval));
+  }
+  soup::append_packet(connection.control_output, soup::PacketType::kServerHeartbeat);
+}
+
 // Kestrel's clients fail over after a short silence. Their first packet may still be on its way.
 Duration ConnectionTable::get_heartbeat_interval(const Connection& connection) const {
-  const Duration interval =
+  const Duration interval = std::max(
+      connection.announced_interval,
       std::min(context_.config.gateway.heartbeat_interval,
-               connection.has_client_token ? kMaxTokenHeartbeatInterval : Duration::max());
+               connection.has_client_token ? kMaxTokenHeartbeatInterval : Duration::max()));
   if (!connection.is_accepted || connection.session->get_mode() == RecoveryMode::kCursor ||
       (connection.session->get_mode() == RecoveryMode::kUndecided &&
        now_.monotonic - connection.receive_time < kMaxHeartbeatInterval)) {

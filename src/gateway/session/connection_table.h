@@ -28,6 +28,7 @@ struct Connection : ListHook<HeartbeatTag>, ListHook<PausedTag>, ListHook<Logout
   bool has_previous_day_input = false;  // Its next packet counts as sent before the market open.
   bool has_client_token = false;        // It limits the heartbeat interval.
   bool reports_waits = false;           // See soup::kReportWaitsText.
+  bool is_numbered = false;             // Its client follows `announced_interval`.
   Session* session = nullptr;
   MonotonicTime receive_time;  // Of the newest input after Login Accepted, or else of the accept.
   MonotonicTime send_time;
@@ -38,7 +39,8 @@ struct Connection : ListHook<HeartbeatTag>, ListHook<PausedTag>, ListHook<Logout
   std::optional<soup::SessionName> logout_session_name;
   bool has_partial_output = false;  // At that logout. A further packet would corrupt a report.
   InputPosition input_position;
-  MonotonicTime timer_deadline;  // Identifies the connection's entry among the timers.
+  MonotonicTime timer_deadline;   // Identifies the connection's entry among the timers.
+  Duration announced_interval{};  // Between its heartbeats; 0 before any announcement.
   std::uint32_t peer_address = 0;
   /// How much more input can count as the previous day's. At 0, only a partly read packet does.
   std::size_t max_previous_day_bytes = 0;
@@ -98,6 +100,15 @@ class ConnectionTable {
     return reports.has_backlog() && !connection.is_blocked;
   }
   void write_all_output(Connection& connection);
+  /// Returns whether the current flush writes to a connection whose output has waited since
+  /// `queue_time`. The transport allows one write a round, in which it may read 32 connections, so
+  /// a bounded number of overdue ones go beyond that. `overdue_count` counts them.
+  [[nodiscard]] bool is_write_due(ConnectionId connection_id, MonotonicTime queue_time,
+                                  std::size_t& overdue_count) const {
+    return transport_.is_connection_ready(connection_id) ||
+           (now_.monotonic - queue_time >= kMaxOutputDelay &&
+            ++overdue_count <= kMaxOverdueCountPerFlush);
+  }
   /// Returns whether a flush ends, after it has skipped that many connections that are not ready.
   /// After one write to a socket, the transport refuses every other until the next flush.
   [[nodiscard]] static bool should_end_flush(bool has_written, std::size_t skipped_count) {
@@ -133,6 +144,8 @@ class ConnectionTable {
 
  private:
   static constexpr std::size_t kMaxSkippedCountPerFlush = 32;
+  static constexpr std::size_t kMaxOverdueCountPerFlush = 64;
+  static constexpr Duration kMaxOutputDelay = 2ms;  // Twice the transport's longest send interval.
 
   using Timer = std::pair<MonotonicTime, ConnectionId>;
 
@@ -146,6 +159,7 @@ class ConnectionTable {
   [[nodiscard]] InputPosition get_current_position() const;
   void on_timer(Connection& connection);
   void send_heartbeat(Connection& connection);
+  void append_heartbeat(Connection& connection) const;
   [[nodiscard]] Duration get_heartbeat_interval(const Connection& connection) const;
   void schedule_timer(Connection& connection, MonotonicTime deadline);
 

@@ -106,7 +106,12 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_login_decided(const std::optional<soup::Grant>& grant) override;
 
   /// Requests that the next flush writes the backlog and applies `state`.
-  void mark_dirty() { context_.dirty_sessions.add(*this); }
+  void mark_dirty() {
+    if (!is_linked()) {
+      dirty_time = context_.now.monotonic;
+      context_.dirty_sessions.add(*this);
+    }
+  }
   void request_close(SessionState closing_state);
   /// Closes the session without End of Session, and tells the client `cause`, a literal.
   void abort(const char* cause);
@@ -117,6 +122,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
     return std::ranges::any_of(slots_, &Slot::is_moved);
   }
   [[nodiscard]] bool is_login_disabled() const { return is_login_disabled_; }
+  [[nodiscard]] bool is_numbered() const { return terms_.numbering.run != 0; }
   [[nodiscard]] RecoveryMode get_mode() const { return mode_; }
   /// Returns null unless abort was called.
   [[nodiscard]] const char* get_abort_cause() const { return abort_cause_; }
@@ -124,6 +130,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   // SessionTable's share.
   ReportLog reports;
   std::optional<ConnectionId> connection_id;
+  MonotonicTime dirty_time;  // When it began to wait for the flush.
   SessionState state = SessionState::kOpen;
   const soup::SessionName name;
   const Username username;

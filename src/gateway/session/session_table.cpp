@@ -111,6 +111,7 @@ void SessionTable::accept_login(Connection& connection, std::uint64_t sequence_n
   Session& session = *connection.session;
   session.accept_login(connection.control_output, sequence_number);
   connection.is_accepted = true;
+  connection.is_numbered = session.is_numbered();
   connection.receive_time = now_.monotonic;
   spdlog::info("login {} from {} has session {} at sequence number {}", trim_text(session.username),
                format_peer_address(connection.peer_address), trim_text(session.name),
@@ -247,10 +248,11 @@ void SessionTable::on_market_changed(const StreamEvent& event) {
 // Reports precede heartbeats, so that idle sessions delay no order by more than one write.
 void SessionTable::flush_sessions() {
   bool has_written = false;
+  std::size_t overdue_count = 0;
   dirty_sessions_.drain_ready(
-      [this](const Session& session) {
+      [&](const Session& session) {
         return !session.connection_id || session.state == SessionState::kAborted ||
-               context_.transport.is_connection_ready(*session.connection_id);
+               connections_.is_write_due(*session.connection_id, session.dirty_time, overdue_count);
       },
       [&](Session& session) {
         has_written = true;

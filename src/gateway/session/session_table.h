@@ -43,6 +43,10 @@ class SessionTable {
   /// Writes the backlogs whose connections are ready, and closes the sessions that requested it.
   void flush_sessions();
   [[nodiscard]] bool has_dirty_sessions() const { return !dirty_sessions_.is_empty(); }
+  /// Returns how long the oldest output has waited for a flush.
+  [[nodiscard]] Duration get_output_delay() const {
+    return has_dirty_sessions() ? now_.monotonic - dirty_sessions_.get_first().dirty_time : 0s;
+  }
   [[nodiscard]] bool has_pending_logouts() const { return !pending_logouts_.is_empty(); }
 
   void run_timers();

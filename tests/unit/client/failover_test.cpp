@@ -69,13 +69,58 @@ TEST_F(FailoverTest, WaitsRetryIntervalAfterEveryGatewayFails) {
 TEST_F(FailoverTest, TriesOneOtherGatewayEachRoundDuringAnOutage) {
   const std::vector<std::vector<std::size_t>> expected_rounds{{0, 1, 2}, {0, 1}, {0, 2}, {0, 1}};
   for (const std::vector<std::size_t>& expected_indexes : expected_rounds) {
-    advance_time(kConfig.retry_interval);
+    advance_time(std::max(session_.get_poll_deadline(), now_) - now_);
     for (const std::size_t expected_index : expected_indexes) {
       EXPECT_EQ(transport_.gateway_index, expected_index);
       drop_connection();
     }
     EXPECT_EQ(transport_.gateway_index, std::nullopt);
   }
+}
+
+TEST_F(FailoverTest, RetryDelayDoublesUpToEightIntervalsAndDiffersAmongClients) {
+  std::set<Duration> first_delays;
+  for (std::uint64_t run = 1; run <= 20; ++run) {
+    ClientListener listener;
+    ClientSession session{{.run = run}, transport_, listener};
+    for (const int factor : {1, 2, 4, 8, 8}) {
+      session.on_poll(now_);
+      session.on_disconnect(now_);
+      const Duration delay = session.get_poll_deadline() - now_;
+      EXPECT_GT(delay, factor * kConfig.retry_interval / 2);
+      EXPECT_LE(delay, factor * kConfig.retry_interval);
+      if (factor == 1) {
+        first_delays.insert(delay);
+      }
+      now_ += delay;
+    }
+  }
+  EXPECT_GT(first_delays.size(), 15);
+}
+
+TEST_F(FailoverTest, SilenceTimeoutDoublesWithEachSilenceAndThenDecays) {
+  for (const int factor : {1, 2, 4, 8}) {
+    complete_login();
+    receive_packet(kServerHeartbeat);
+    const std::size_t gateway_index = session_.get_gateway_index();
+    advance_time(factor * kConfig.silence_timeout - 1ns);
+    EXPECT_EQ(session_.get_gateway_index(), gateway_index) << factor;
+    advance_time(1ns);
+    EXPECT_NE(session_.get_gateway_index(), gateway_index) << factor;
+  }
+  complete_login();
+  now_ += 15s;
+  receive_packet(kServerHeartbeat);
+  EXPECT_EQ(session_.get_poll_deadline(), now_ + kConfig.silence_timeout);
+}
+
+TEST_F(FailoverTest, WaitsThreeAnnouncedHeartbeatIntervals) {
+  complete_login();
+  receive_packet(kDebug, "heartbeat_interval_ms=500");
+  advance_time(1500ms - 1ns);
+  EXPECT_EQ(transport_.gateway_index, 0);
+  advance_time(1ns);
+  EXPECT_EQ(transport_.gateway_index, 1);
 }
 
 TEST_F(FailoverTest, StopsOnRejectedCredentials) {

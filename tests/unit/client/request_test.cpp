@@ -30,6 +30,44 @@ TEST_F(RequestTest, AppliesBackPressureAndKeepsOrderAcrossShortWrites) {
   EXPECT_EQ(take_requests(), expected_requests);
 }
 
+TEST_F(RequestTest, CancelsPassInOrderUpToTwiceTheOutputLimit) {
+  complete_login();
+  OrderId order_id{};
+  while (const auto result = session_.enter_order({.quantity = 100})) {
+    order_id = *result;
+  }
+  EXPECT_EQ(session_.replace_order({order_id}).error(), SubmitError::kBackPressure);
+  Quantity quantity = 100;
+  while (quantity > 1 && session_.cancel_order({.order_id = order_id, .quantity = quantity - 1})) {
+    --quantity;
+  }
+  EXPECT_EQ(session_.get_output_size() / kConfig.max_output_bytes, 2);
+  EXPECT_EQ(take_requests().back(),
+            ouch::Request(ouch::CancelOrder{.order_id = order_id, .quantity = quantity}));
+}
+
+TEST_F(RequestTest, ShedsOrdersButNoCancelWhileOutputIsLate) {
+  recreate_session({});
+  complete_login();
+  const auto wait_for_sample = [this] {
+    now_ += kConfig.max_output_delay;
+    receive_packet(soup::PacketType::kServerHeartbeat);
+  };
+  for (int count = 0; count < 2000; ++count) {
+    enter_order();
+  }
+  transport_.queued_size = session_.get_output_size();
+  session_.flush();
+  wait_for_sample();
+  const OrderId order_id = enter_order();
+  wait_for_sample();
+  EXPECT_EQ(session_.enter_order({}).error(), SubmitError::kBackPressure);
+  EXPECT_TRUE(session_.cancel_order({order_id}));
+  transport_.queued_size = 0;
+  wait_for_sample();
+  EXPECT_EQ(enter_order(), OrderId{to_underlying(order_id) + 1});
+}
+
 TEST_F(RequestTest, ResolvesReplaceChainWhenOriginalFillsFirst) {
   complete_login();
   const OrderId order_id = open_order();

@@ -41,6 +41,8 @@ struct ScriptedTransport : ClientTransport {
     return bytes.size();
   }
 
+  std::size_t get_queued_size() override { return queued_size; }
+
   void close() override {
     gateway_index.reset();
     login.reset();
@@ -52,6 +54,7 @@ struct ScriptedTransport : ClientTransport {
   }
 
   std::size_t max_write_size = SIZE_MAX;
+  std::size_t queued_size = 0;
   std::optional<std::size_t> gateway_index;
   std::optional<soup::LoginRequest> login;
   std::vector<ouch::Request> requests;

@@ -32,6 +32,7 @@ struct TestSockets final : ConnectionTransport {
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     sockets.at(to_underlying(connection_id)).is_paused = is_paused;
   }
+  bool is_connection_ready(ConnectionId /*connection_id*/) override { return !is_send_budget_used; }
   bool has_pending_connections() override { return is_accept_queue_blocked; }
   bool has_unread_input(ConnectionId connection_id) override {
     return sockets.at(to_underlying(connection_id)).has_unread_input;
@@ -43,6 +44,7 @@ struct TestSockets final : ConnectionTransport {
 
   std::deque<TestSocket> sockets;  // Indexed by ConnectionId.
   bool is_accept_queue_blocked = false;
+  bool is_send_budget_used = false;
 };
 
 /// Two gateways and their real peers in one thread, on a simulated clock and a lossless network.
