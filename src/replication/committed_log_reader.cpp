@@ -61,10 +61,14 @@ Result<std::optional<LogEntry>> CommittedLogReader::read_next_entry() {
   return std::nullopt;
 }
 
-/// Reads until the commit index advances, or else returns to the cursor: a new leader may replace
-/// the entries that are not committed.
+/// Reads until the commit index advances, or to the log's end. A new leader may then replace the
+/// entries that are not committed.
 Result<> CommittedLogReader::read_ahead() {
   entries_.erase(entries_.begin(), entries_.begin() + std::exchange(consumed_size_, 0));
+  if (std::exchange(is_at_end_, false) && !scanner_->has_read_current_entries()) {
+    entries_.clear();
+    KESTREL_RETURN_IF_ERROR(scanner_->rewind(cursor_));
+  }
   while (cursor_.index >= commit_index_) {
     const auto block = scanner_->read_block();
     KESTREL_RETURN_IF_ERROR(block);
@@ -72,8 +76,8 @@ Result<> CommittedLogReader::read_ahead() {
       return tl::unexpected{*scanner_->get_corruption()};
     }
     if (block->empty()) {
-      entries_.clear();
-      return scanner_->rewind(cursor_);
+      is_at_end_ = true;
+      return {};
     }
     append_bytes(entries_, *block);
     const LogCursor& end = scanner_->get_cursor();
@@ -99,6 +103,7 @@ Result<> CommittedLogReader::restart_scan() {
   entries_.clear();
   consumed_size_ = 0;
   commit_index_ = 0;
+  is_at_end_ = false;
   return {};
 }
 

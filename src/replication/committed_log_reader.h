@@ -39,6 +39,7 @@ class CommittedLogReader {
   std::size_t consumed_size_ = 0;
   LogCursor cursor_;  // After the consumed entries.
   std::uint64_t commit_index_ = 0;
+  bool is_at_end_ = false;
 };
 
 /// The valid entries in a data directory, whether or not they are committed.

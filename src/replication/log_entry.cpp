@@ -14,7 +14,8 @@ namespace {
 /// Above this size, the library's parallel streams repay the cost of its call.
 constexpr std::size_t kMaxInlineChecksumSize = 256;
 
-/// Covers `previous` and `entry` after its checksum field.
+}  // namespace
+
 [[gnu::target("sse4.2")]] std::uint32_t compute_entry_checksum(const LogPosition& previous,
                                                                Bytes entry) {
   const Bytes bytes = entry.subspan(sizeof(EntryHeader::checksum));
@@ -35,8 +36,6 @@ constexpr std::size_t kMaxInlineChecksumSize = 256;
   }
   return ~checksum;
 }
-
-}  // namespace
 
 StoredEntry seal_entry(MutableBytes entry, const LogPosition& previous, CommandTag tag,
                        std::uint32_t time_offset_ns) {

@@ -81,6 +81,10 @@ struct StoredEntry {
   return entry;
 }
 
+/// Covers `previous` and `entry` after its checksum field.
+[[nodiscard, gnu::target("sse4.2")]] std::uint32_t compute_entry_checksum(
+    const LogPosition& previous, Bytes entry);
+
 /// Fills in the header of `entry`, whose body is already written.
 StoredEntry seal_entry(MutableBytes entry, const LogPosition& previous, CommandTag tag,
                        std::uint32_t time_offset_ns);

@@ -5,32 +5,15 @@
 #include <thread>
 #include <utility>
 
-#include "storage/crc32c.h"
-
 namespace kestrel::replication {
 namespace {
 
-constexpr std::size_t kBlockSize = 4 * kMaxEntrySize;
+constexpr std::size_t kMaxBlockSize = 2 << 20;
 constexpr Duration kWriteCompletionTime = 100ms;
 constexpr std::size_t kPreallocationSize = 1 << 20;
 
-struct LogSegmentHeader {
-  std::uint32_t checksum = 0;  // Of the rest of the header.
-  std::uint32_t version = kReplicationFormatVersion;
-  std::array<char, 8> magic{'K', 'S', 'T', 'R', 'L', 'O', 'G', 'S'};
-  LogCursor start;
-
-  [[nodiscard]] std::uint32_t compute_checksum() const {
-    return compute_crc32c(to_bytes(*this).subspan(sizeof(checksum)));
-  }
-};
-
 std::string format_segment_name(const LogCursor& segment) {
   return kSegmentNames.format_name(segment.index + 1);
-}
-
-std::uint64_t get_file_offset(const LogCursor& segment, std::uint64_t offset) {
-  return sizeof(LogSegmentHeader) + offset - segment.offset;
 }
 
 Error make_corruption_error(const LogCursor& segment, const LogCursor& cursor) {
@@ -41,15 +24,26 @@ Error make_corruption_error(const LogCursor& segment, const LogCursor& cursor) {
 
 Result<ByteBuffer> read_segment_block(DiskReader& disk, const LogCursor& segment,
                                       const LogCursor& cursor, std::uint64_t end_offset) {
-  const auto file = disk.open_file(format_segment_name(segment));
-  KESTREL_RETURN_IF_ERROR(file);
-  ByteBuffer block(std::min<std::uint64_t>(end_offset - cursor.offset, kBlockSize));
-  const auto size = (*file)->read(get_file_offset(segment, cursor.offset), block);
-  KESTREL_RETURN_IF_ERROR(size);
+  const std::string name = format_segment_name(segment);
+  std::optional<Error> read_error;
+  auto reader = disk.open_file(name).and_then(
+      [&](FilePointer file) { return SegmentReader::open(std::move(file), name, read_error); });
+  KESTREL_RETURN_IF_ERROR(reader);
+  const auto is_found = *reader ? (*reader)->seek_to(cursor) : false;
+  KESTREL_RETURN_IF_ERROR(is_found);
+  const std::size_t size = end_offset - cursor.offset;
+  ByteBuffer block;
   LogCursor end = cursor;
-  block.resize(take_intact_entries(Bytes{block}.first(*size), end).size());
+  for (bool has_entries = *is_found; has_entries && block.size() < std::min(size, kMaxBlockSize);) {
+    const std::size_t old_size = block.size();
+    if (const Result<> result = (*reader)->read_entries(end, block); !result) {
+      read_error = result.error();
+    }
+    has_entries = block.size() > old_size;
+  }
+  block.resize(std::min(block.size(), size));
   if (block.empty()) {
-    return tl::unexpected{make_corruption_error(segment, cursor)};
+    return tl::unexpected{read_error.value_or(make_corruption_error(segment, cursor))};
   }
   return block;
 }
@@ -97,24 +91,15 @@ Result<bool> LogScanner::open_segment(std::uint64_t first_index, const LogCursor
   const std::string name = kSegmentNames.format_name(first_index);
   auto file = disk_->open_file(name);
   KESTREL_RETURN_IF_ERROR(file);
-  LogSegmentHeader header;
-  const auto size = (*file)->read(0, std::as_writable_bytes(std::span{&header, 1}));
-  if (!size) {
-    corruption_ = size.error();
-  }
-  if (size != sizeof(header) || header.checksum != header.compute_checksum()) {
+  auto reader = SegmentReader::open(std::move(*file), name, corruption_);
+  KESTREL_RETURN_IF_ERROR(reader);
+  if (!*reader || (*reader)->get_start().index + 1 != first_index ||
+      (expected && !(*reader)->get_start().is_at(*expected))) {
     return false;
   }
-  if (header.version != kReplicationFormatVersion) {
-    return make_error("{} has format version {}, expected {}", name, header.version,
-                      kReplicationFormatVersion);
-  }
-  if (header.start.index + 1 != first_index || (expected && !header.start.is_at(*expected))) {
-    return false;
-  }
-  file_ = std::move(*file);
-  segments_.push_back(header.start);
-  cursor_ = header.start;
+  reader_ = std::move(*reader);
+  cursor_ = reader_->get_start();
+  segments_.push_back(cursor_);
   return true;
 }
 
@@ -146,12 +131,11 @@ Result<Bytes> LogScanner::read_block() {
 }
 
 Bytes LogScanner::read_entries() {
-  buffer_.resize(kBlockSize);
-  const auto size = file_->read(get_file_offset(segments_.back(), cursor_.offset), buffer_);
-  if (!size) {
-    corruption_ = size.error();
+  buffer_.clear();
+  if (const Result<> result = reader_->read_entries(cursor_, buffer_); !result) {
+    corruption_ = result.error();
   }
-  return take_intact_entries(Bytes{buffer_}.first(size.value_or(0)), cursor_);
+  return buffer_;
 }
 
 Result<> LogScanner::check_end() {
@@ -160,11 +144,9 @@ Result<> LogScanner::check_end() {
   }
   const auto first_indexes = kSegmentNames.list_numbers(*disk_);
   KESTREL_RETURN_IF_ERROR(first_indexes);
-  const auto size = file_->read(get_file_offset(segments_.back(), cursor_.offset), buffer_);
-  KESTREL_RETURN_IF_ERROR(size);
-  const bool is_written = std::ranges::any_of(Bytes{buffer_}.first(*size),
-                                              [](std::byte value) { return value != std::byte{}; });
-  if (!is_written &&
+  const auto is_written = reader_->has_unread_bytes(cursor_);
+  KESTREL_RETURN_IF_ERROR(is_written);
+  if (!*is_written &&
       (first_indexes->empty() || first_indexes->back() <= segments_.back().index + 1)) {
     return {};
   }
@@ -181,59 +163,70 @@ Result<> LogScanner::rewind(const LogCursor& cursor) {
   }
   const LogCursor segment = segments_.back();
   segments_.pop_back();
-  const auto is_open = open_segment(segment.index + 1, &segment);
-  KESTREL_RETURN_IF_ERROR(is_open);
-  if (!*is_open) {
+  const auto is_found = open_segment(segment.index + 1, &segment).and_then([&](bool is_open) {
+    return is_open ? reader_->seek_to(cursor) : false;
+  });
+  KESTREL_RETURN_IF_ERROR(is_found);
+  if (!*is_found) {
     return make_error("{} was replaced", format_segment_name(segment));
   }
   cursor_ = cursor;
   return {};
 }
 
+bool LogScanner::has_read_current_entries() {
+  return reader_ && disk_->open_file(format_segment_name(segments_.back()))
+                        .map([&](FilePointer file) { return reader_->reopen(std::move(file)); })
+                        .value_or(false);
+}
+
 Result<> SegmentWriter::write(const SegmentWrite& request) {
   if (!file_ || request.is_rewind || request.segment.index != segment_index_) {
     KESTREL_RETURN_IF_ERROR(open_segment(request));
   }
-  std::uint64_t file_offset = get_file_offset(request.segment, request.offset);
-  for (const Bytes part : request.parts) {
-    KESTREL_RETURN_IF_ERROR(file_->write(file_offset, part));
-    file_offset += part.size();
-  }
+  KESTREL_RETURN_IF_ERROR(appender_.append_entries(*file_, request.previous, request.parts));
+  std::uint64_t file_offset = appender_.get_file_offset();
   if (should_preallocate_ && file_offset > file_size_) {
     const ByteBuffer zeros(std::min<std::uint64_t>(file_offset, kPreallocationSize));
     KESTREL_RETURN_IF_ERROR(file_->write(file_offset, zeros));
     file_offset += zeros.size();
   }
   file_size_ = std::max(file_size_, file_offset);
-  Result<> result = request.should_sync ? file_->sync() : Result<>{};
-  if (!result) {
-    file_->evict_cache(file_size_);  // Linux marks the pages of a failed write clean.
-  }
-  return result;
+  return request.should_sync ? sync_file() : Result<>{};
 }
 
 Result<> SegmentWriter::open_segment(const SegmentWrite& request) {
   if (request.is_rewind) {
     KESTREL_RETURN_IF_ERROR(remove_segments_from(disk_, request.segment.index + 1));
   }
-  auto file = disk_.open_writable_file(format_segment_name(request.segment));
+  const std::string name = format_segment_name(request.segment);
+  auto file = disk_.open_writable_file(name);
   KESTREL_RETURN_IF_ERROR(file);
   if (previous_file_) {
     previous_file_->evict_cache(previous_file_size_);
   }
   previous_file_ = std::exchange(file_, std::move(*file));
-  previous_file_size_ = std::exchange(file_size_, get_file_offset(request.segment, request.offset));
   segment_index_ = request.segment.index;
-  if (request.offset == request.segment.offset) {
-    LogSegmentHeader header{.start = request.segment};
-    header.checksum = header.compute_checksum();
-    KESTREL_RETURN_IF_ERROR(file_->write(0, to_bytes(header)));
-  }
+  KESTREL_RETURN_IF_ERROR(request.previous.offset == request.segment.offset
+                              ? appender_.start_file(*file_, request.segment)
+                              : appender_.continue_file(file_, name, request.previous));
+  previous_file_size_ = std::exchange(file_size_, appender_.get_file_offset());
   if (!request.is_rewind) {
     return {};
   }
-  // The sync keeps a power loss from mixing the removed entries with their replacements.
-  return file_->resize(file_size_).and_then([this] { return file_->sync(); });
+  // The syncs keep a power loss from mixing the removed entries with their replacements.
+  return file_->resize(file_size_)
+      .and_then([this] { return sync_file(); })
+      .and_then([this] { return appender_.cut_last_block(*file_); })
+      .and_then([this](bool has_written) { return has_written ? sync_file() : Result<>{}; });
+}
+
+Result<> SegmentWriter::sync_file() {
+  Result<> result = file_->sync();
+  if (!result) {
+    file_->evict_cache(file_size_);  // Linux marks the pages of a failed write clean.
+  }
+  return result;
 }
 
 }  // namespace kestrel::replication

@@ -4,19 +4,18 @@
 #include <optional>
 #include <vector>
 
-#include "replication/log_entry.h"
+#include "replication/segment_file.h"
 #include "storage/disk.h"
 #include "storage/file_name.h"
 
-// A segment file is a header with the cursor at which it starts, and whole entries. It is named by
-// its first index. Everything here blocks.
+// A log is a series of segment files, each named by its first index. Everything here blocks.
 
 namespace kestrel::replication {
 
 inline constexpr FileNamePattern kSegmentNames{"log", "entries"};
 
 /// Reads the bytes in [`cursor`.offset, `end_offset`) from the segment that starts at `segment`, up
-/// to a block. Returns the intact entries among them, and fails if there is none.
+/// to about 2 MiB. Returns the intact entries among them, and fails if there is none.
 [[nodiscard]] Result<ByteBuffer> read_segment_block(DiskReader& disk, const LogCursor& segment,
                                                     const LogCursor& cursor,
                                                     std::uint64_t end_offset);
@@ -38,6 +37,9 @@ class LogScanner {
   [[nodiscard]] Result<Bytes> read_block();
   /// Returns to an earlier `cursor`, and reopens its file.
   [[nodiscard]] Result<> rewind(const LogCursor& cursor);
+  /// Reopens the current file, and returns whether it is known to have the entries that were read.
+  /// If it is not, call rewind.
+  [[nodiscard]] bool has_read_current_entries();
   /// Fails if the entries ended at corruption, or at anything but the end of the file, zeros or an
   /// entry that is being written.
   [[nodiscard]] Result<> check_end();
@@ -56,7 +58,7 @@ class LogScanner {
   [[nodiscard]] Bytes read_entries();
 
   DiskReader* disk_;
-  FilePointer file_;
+  std::optional<SegmentReader> reader_;
   std::vector<LogCursor> segments_;
   LogCursor cursor_;
   ByteBuffer buffer_;
@@ -65,9 +67,11 @@ class LogScanner {
 
 struct SegmentWrite {
   LogCursor segment;  // The start of the last segment.
-  std::uint64_t offset = 0;
+  LogCursor previous;
+  /// Whole entries. If they change during the write, the next one must rewind to `previous` or
+  /// before it.
   std::array<Bytes, 2> parts;
-  bool is_rewind = false;  // Whatever the files hold after `offset` is removed first.
+  bool is_rewind = false;  // Whatever the files hold after `previous` is removed first.
   bool should_sync = false;
 };
 
@@ -83,10 +87,12 @@ class SegmentWriter {
 
  private:
   [[nodiscard]] Result<> open_segment(const SegmentWrite& request);
+  [[nodiscard]] Result<> sync_file();
 
   Disk& disk_;
   bool should_preallocate_;
   FilePointer file_;
+  SegmentAppender appender_;
   std::uint64_t segment_index_ = 0;
   std::uint64_t file_size_ = 0;
   FilePointer previous_file_;  // Stays cached for readers until the next segment is full.

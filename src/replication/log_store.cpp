@@ -133,11 +133,16 @@ void LogStore::truncate_suffix(const LogCursor& end) {
   tail_ = end;
   ++truncation_count_;
   marker_.set_end_offset(end.offset);
-  for (LogCursor* const cursor : {&synced_, &written_, &task_end_}) {
+  for (LogCursor* const cursor : {&synced_, &written_}) {
     if (cursor->offset > end.offset) {
       *cursor = end;
       needs_rewind_ = true;
     }
+  }
+  // New entries can overwrite what the write in progress encodes, which damages its whole block.
+  if (task_end_.offset > end.offset) {
+    task_end_ = written_;
+    needs_rewind_ = true;
   }
   marker_.set_synced_cursor(synced_);
   if (end.offset < marker_.get_start_offset()) {
@@ -162,8 +167,7 @@ void LogStore::reset(const LogCursor& checkpoint) {
   index_.clear();
   index_tail();
   const Result<> result = remove_segments_from(disk_, 0).and_then([&] {
-    return task_->writer.write(
-        {.segment = checkpoint, .offset = checkpoint.offset, .is_rewind = true});
+    return task_->writer.write({.segment = checkpoint, .previous = checkpoint, .is_rewind = true});
   });
   if (!result) {
     write_error_ = result.error();
@@ -252,7 +256,7 @@ void LogStore::start_write(bool should_sync) {
     segments_.push_back(written_);
   }
   task_end_ = find_write_end();
-  task_->request = {segments_.back(), written_.offset,
+  task_->request = {segments_.back(), written_,
                     marker_.get_parts(written_.offset, task_end_.offset),
                     std::exchange(needs_rewind_, false), should_sync};
   task_->marker = marker_.get_mapping();

@@ -367,7 +367,7 @@ def test_failed_restore_gives_advice_that_works(start_exchange, tmp_path):
 def test_backup_names_a_disk_that_fills_during_a_copy(start_exchange, tmp_path, capfd):
     cluster = start_exchange()
     trade_and_wait(cluster, 3000)
-    with SmallDisk(cluster, tmp_path / "disk", size="128k") as disk:
+    with SmallDisk(cluster, tmp_path / "disk", size="64k") as disk:
         with pytest.raises(subprocess.CalledProcessError):
             disk.run_command("backup", tmp_path / "disk/backup")
     assert "No space left on device" in capfd.readouterr().err

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import json
 import shutil
 import signal
 import subprocess
@@ -161,7 +162,8 @@ def test_lone_leaders_uncommitted_entries_do_not_survive(start_exchange, tmp_pat
     leader.wait_for_metric("stream_last_sequence", sequence)
 
     def measure_log():
-        return sum(path.stat().st_size for path in leader.data_directory.glob("log-*"))
+        summary = run_kestrel("journal", "summary", leader.data_directory, "--json").stdout
+        return json.loads(summary)["journals"][0]["size_bytes"]
 
     for node in set(cluster.get_nodes("sequencer")) - {leader}:
         node.set_fault_rules({"sources": [leader.name], "drop": 1})

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "replication/log_entry.h"
+
+// Compresses a run of log entries: their messages are grouped by type and stored as bit planes, and
+// their checksums are omitted. The encoding names the size of each type, so a decoder needs no
+// knowledge of messages. Both classes only keep their buffers between calls.
+
+namespace kestrel::replication {
+
+/// The limit of a run's size, before it is encoded.
+inline constexpr std::size_t kMaxRunSize = 2 * kMaxEntrySize;
+
+class EntryEncoder {
+ public:
+  struct Run {
+    std::size_t size = 0;
+    LogPosition end;
+  };
+
+  /// Appends the encoding of the whole entries in the first kMaxRunSize bytes of `parts`, which
+  /// follow `previous`. Any bytes are safe: the run ends early, or the decoder rejects it.
+  Run encode_entries(const std::array<Bytes, 2>& parts, const LogPosition& previous,
+                     ByteBuffer& output);
+
+ private:
+  void split_body(std::uint32_t offset, std::uint32_t end_offset);
+
+  ByteBuffer source_;
+  ByteBuffer literals_;
+  std::vector<std::uint32_t> entry_offsets_;
+  std::vector<std::uint32_t> message_offsets_;
+  std::array<std::vector<std::uint32_t>, 256> offsets_by_type_;
+};
+
+class EntryDecoder {
+ public:
+  /// Appends the `size` bytes of the entries that follow `previous`, with their checksums. Returns
+  /// false, and appends nothing, unless they equal the intact entries that were encoded.
+  [[nodiscard]] bool decode_entries(Bytes encoding, std::size_t size, const LogPosition& previous,
+                                    ByteBuffer& output);
+
+ private:
+  /// The part of `rows_` that has yet to be copied.
+  struct RowQueue {
+    std::uint32_t offset = 0;
+    std::uint32_t end_offset = 0;
+    std::uint32_t row_size = 0;
+  };
+
+  [[nodiscard]] bool decode_rows(Bytes& encoding, std::size_t row_size, std::size_t row_count,
+                                 RowQueue& queue);
+  [[nodiscard]] bool decode_queues(Bytes& encoding, std::size_t type_count);
+  [[nodiscard]] std::optional<std::size_t> copy_body(std::size_t message_count, Bytes& literals,
+                                                     MutableBytes body);
+  [[nodiscard]] bool decode_run(Bytes encoding, const LogPosition& previous, MutableBytes entries);
+
+  ByteBuffer rows_;
+  std::size_t rows_size_ = 0;
+  RowQueue entry_rows_;
+  RowQueue types_;
+  std::array<RowQueue, 256> rows_by_type_;
+};
+
+}  // namespace kestrel::replication
