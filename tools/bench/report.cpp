@@ -103,6 +103,11 @@ class ReportBuilder {
   void add_setup() {
     const BenchOptions& options = run_.options;
     report_["transport"] = get_transport_name(run_.deployment.transport);
+    const bool is_stream_on_rings =
+        run_.deployment.transport == TransportKind::kSharedMemory &&
+        run_.deployment.cluster.stream.fanout == StreamFanout::kPartitioned &&
+        run_.deployment.hosts.size() == 1;
+    report_["stream_transport"] = is_stream_on_rings ? "shm" : "udp";
     report_["client_transport"] = options.cluster.has_ring_clients ? "shm" : "tcp";
     const Durability durability = run_.deployment.cluster.replication.durability;
     report_["durability"] = durability == Durability::kFsync ? "fsync" : "replicated";

@@ -42,11 +42,12 @@ std::string format_p99(const Report& entry) {
 
 std::string format_load(const Report& report) {
   const auto get_value = [&](const char* key) { return get_number(report, key); };
-  return format_line("cluster",
-                     "{} gateways, {} engines, {} transport, {} accounts on {} {} sessions",
-                     get_value("gateway_count"), get_value("engine_count"),
-                     get_text(report, "transport"), get_value("account_count"),
-                     get_value("session_count"), get_text(report, "client_transport")) +
+  return format_line(
+             "cluster",
+             "{} gateways, {} engines, {} transport, {} stream, {} accounts on {} {} sessions",
+             get_value("gateway_count"), get_value("engine_count"), get_text(report, "transport"),
+             get_text(report, "stream_transport"), get_value("account_count"),
+             get_value("session_count"), get_text(report, "client_transport")) +
          format_line("durability", "{}", get_text(report, "durability")) +
          format_line("workload", "{}, seed {}, {:.1f} s", get_text(report, "workload"),
                      report["seed"].dump(), get_value("duration_seconds")) +

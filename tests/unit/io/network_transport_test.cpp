@@ -206,6 +206,35 @@ TEST(BackgroundReceiverTest, BatchesGrowWithTheBacklog) {
   EXPECT_LT(batch_count, kDatagramCount / 10);
 }
 
+TEST(RingLinksTest, CarriesAGatewaysPartOfTheStreamThroughAStallOfItsReader) {
+  constexpr std::size_t kDatagramCount = 3000;
+  TestNetwork network{TransportKind::kSharedMemory};
+  const auto gateway = network.open_node(kGateway);
+  const auto sequencer = network.open_node(kSequencer);
+  const std::string text(1000, 'e');
+  for (std::size_t index = 0; index < kDatagramCount; ++index) {
+    send_text(*sequencer, kGateway, text, MessageKind::kStream);
+  }
+  EXPECT_EQ(network.metrics[kSequencer].get_value("ring_packets_sent_total"), kDatagramCount);
+  EXPECT_EQ(receive_texts(*gateway, kDatagramCount), std::vector(kDatagramCount, text));
+}
+
+TEST(RingLinksTest, PollingNodeCollectsTradesButNotResponsesToOrders) {
+  TestNetwork network{TransportKind::kSharedMemory};
+  for (NodeConfig& node : network.deployment.nodes) {
+    node.idle_mode = IdleMode::kSpin;
+  }
+  const auto engine = network.open_node(kEngine);
+  const MonotonicTime send_time{1s};
+  engine->get_scheduler().start_flush(send_time);
+  send_text(*engine, kGateway, "response");
+  send_text(*engine, kSequencer, "trade");
+  EXPECT_TRUE(engine->is_link_ready(kGateway, Urgency::kResponse));
+  EXPECT_FALSE(engine->is_link_ready(kSequencer, Urgency::kResponse));
+  engine->get_scheduler().start_flush(send_time + 50us);
+  EXPECT_TRUE(engine->is_link_ready(kSequencer, Urgency::kResponse));
+}
+
 // A ring's records have no protocol version.
 TEST(RingLinksTest, EachProtocolVersionHasItsOwnFiles) {
   TestNetwork network{TransportKind::kSharedMemory};
