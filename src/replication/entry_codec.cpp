@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "storage/bit_planes.h"
 #include "wire/message_type.h"
@@ -9,12 +10,13 @@
 namespace kestrel::replication {
 namespace {
 
-/// An encoding is this header, the EntryRows, the type of each message, a TypeHeader and the rows
-/// for each type, and the literals. One that would not be smaller is the entries themselves.
+/// An encoding is this header, the EntryRows, the type of each further message, a TypeHeader and
+/// the rows for each type, and the literals. One that would not be smaller is the entries
+/// themselves.
 struct RunHeader {
   std::uint32_t digest = 0;  // Of the entries' checksums.
   std::uint32_t entry_count = 0;
-  std::uint32_t message_count = 0;
+  std::uint32_t further_message_count = 0;
   std::uint32_t type_count = 0;
 };
 
@@ -22,7 +24,11 @@ struct EntryRow {
   std::uint16_t message_count = 0;
   CommandTag tag = 0;
   std::uint32_t time_difference_ns = 0;  // From the previous command, or from 0 after a context.
+  std::uint8_t first_type = 0;           // Most entries have one message.
+  std::array<std::uint8_t, 3> padding{};
 };
+static_assert(sizeof(EntryRow) <= sizeof(EntryHeader));
+constexpr std::size_t kEntryRowSize = offsetof(EntryRow, padding);
 
 struct TypeHeader {
   std::uint8_t type = 0;
@@ -44,12 +50,13 @@ std::uint32_t add_to_digest(std::uint32_t digest, std::uint32_t checksum) {
 }
 
 /// Returns false for an invalid control entry. Does not verify a command.
-[[gnu::always_inline]] inline bool advance_position(LogPosition& position, StoredEntry entry) {
-  if (entry.is_command()) [[likely]] {
+[[gnu::always_inline]] inline bool advance_position(LogPosition& position, CommandTag tag,
+                                                    Bytes entry) {
+  if (tag < kFirstReservedTag) [[likely]] {
     ++position.index;
     return true;
   }
-  const auto next_position = verify_entry(position, entry);
+  const auto next_position = verify_entry(position, {load_value<EntryHeader>(entry), entry});
   position = next_position.value_or(position);
   return next_position.has_value();
 }
@@ -63,7 +70,7 @@ std::optional<std::uint32_t> fill_checksums(MutableBytes entries, LogPosition po
     entries = entries.subspan(entry.size());
     header.checksum = compute_entry_checksum(position, entry);
     std::memcpy(entry.data(), &header.checksum, sizeof(header.checksum));
-    if (!advance_position(position, {header, entry})) {
+    if (!advance_position(position, header.tag, entry)) {
       return std::nullopt;
     }
     digest = add_to_digest(digest, header.checksum);
@@ -90,30 +97,46 @@ EntryEncoder::Run EntryEncoder::encode_entries(const std::array<Bytes, 2>& parts
 
   Run run{.end = previous};
   RunHeader header;
-  std::uint32_t previous_time_ns = 0;
-  Bytes unread = Bytes{source_}.first(source_size);
-  for (auto entry = consume_entry(unread); entry && advance_position(run.end, *entry);
-       entry = consume_entry(unread)) {
-    const std::size_t first_message = message_offsets_.size();
-    split_body(run.size + sizeof(EntryHeader), run.size + entry->bytes.size());
-    previous_time_ns = entry->is_command() ? previous_time_ns : 0;
-    const EntryRow row{static_cast<std::uint16_t>(message_offsets_.size() - first_message),
-                       entry->header.tag, entry->header.time_offset_ns - previous_time_ns};
-    previous_time_ns = entry->header.time_offset_ns;
-    std::memcpy(&source_[run.size], &row, sizeof(row));
+  // Copies of a StoredEntry or an EntryRow would stall on store forwarding, and double the time.
+  for (std::uint32_t previous_time_ns = 0; run.size + sizeof(EntryHeader) <= source_size;) {
+    std::byte* const start = &source_[run.size];
+    const auto entry = load_value<EntryHeader>({start, sizeof(EntryHeader)});
+    const std::size_t size = sizeof(entry) + entry.body_size;
+    if (run.size + size > source_size || !advance_position(run.end, entry.tag, {start, size})) {
+      break;
+    }
+    std::uint16_t message_count = 0;
+    std::byte first_type{};
+    for (std::uint32_t offset = run.size + sizeof(entry); offset < run.size + size;) {
+      const std::uint32_t type_offset = add_message(offset, run.size + size);
+      if (message_count++ == 0) {
+        first_type = source_[type_offset];
+      } else {
+        message_offsets_.push_back(type_offset);
+      }
+    }
+    const auto store_field = [start](std::size_t offset, auto value) {
+      std::memcpy(start + offset, &value, sizeof(value));
+    };
+    store_field(offsetof(EntryRow, message_count), message_count);
+    store_field(offsetof(EntryRow, tag), entry.tag);
+    store_field(offsetof(EntryRow, time_difference_ns),
+                entry.time_offset_ns - (entry.tag < kFirstReservedTag ? previous_time_ns : 0));
+    store_field(offsetof(EntryRow, first_type), first_type);
+    previous_time_ns = entry.time_offset_ns;
     entry_offsets_.push_back(run.size);
-    header.digest = add_to_digest(header.digest, entry->header.checksum);
-    run.size += entry->bytes.size();
+    header.digest = add_to_digest(header.digest, entry.checksum);
+    run.size += size;
   }
 
   const std::size_t start_offset = output.size();
   if (run.size >= kMinEncodedRunSize) {
     header.entry_count = entry_offsets_.size();
-    header.message_count = message_offsets_.size();
+    header.further_message_count = message_offsets_.size();
     header.type_count =
         std::ranges::count_if(offsets_by_type_, [](const auto& rows) { return !rows.empty(); });
     append_value(output, header);
-    encode_bit_planes(source_, entry_offsets_, sizeof(EntryRow), output);
+    encode_bit_planes(source_, entry_offsets_, kEntryRowSize, output);
     encode_bit_planes(source_, message_offsets_, 1, output);
     for (std::size_t type = 0; type < offsets_by_type_.size(); ++type) {
       if (const auto& offsets = offsets_by_type_[type]; !offsets.empty()) {
@@ -134,20 +157,20 @@ EntryEncoder::Run EntryEncoder::encode_entries(const std::array<Bytes, 2>& parts
   return run;
 }
 
-inline void EntryEncoder::split_body(std::uint32_t offset, std::uint32_t end_offset) {
-  while (offset < end_offset) {
-    const auto type = std::to_integer<std::uint8_t>(source_[offset]);
-    const std::uint32_t size = kMessageSizes[type];
-    if (type == kLiteralType || size == 0 || size > end_offset - offset) [[unlikely]] {
-      append_value(literals_, static_cast<std::uint16_t>(end_offset - offset));
-      append_bytes(literals_, Bytes{source_}.subspan(offset, end_offset - offset));
-      message_offsets_.push_back(source_.size() - kRowChunkSize);
-      return;
-    }
-    message_offsets_.push_back(offset);
-    offsets_by_type_[type].push_back(offset);
-    offset += size;
+/// Moves `offset` past the message. Returns the offset of a byte that equals its type.
+[[gnu::always_inline]] inline std::uint32_t EntryEncoder::add_message(std::uint32_t& offset,
+                                                                      std::uint32_t end_offset) {
+  const auto type = std::to_integer<std::uint8_t>(source_[offset]);
+  const std::uint32_t size = kMessageSizes[type];
+  if (type == kLiteralType || size == 0 || size > end_offset - offset) [[unlikely]] {
+    append_value(literals_, static_cast<std::uint16_t>(end_offset - offset));
+    append_bytes(literals_, Bytes{source_}.subspan(offset, end_offset - offset));
+    offset = end_offset;
+    return source_.size() - kRowChunkSize;
   }
+  const std::uint32_t start_offset = std::exchange(offset, offset + size);
+  offsets_by_type_[type].push_back(start_offset);
+  return start_offset;
 }
 
 bool EntryDecoder::decode_entries(Bytes encoding, std::size_t size, const LogPosition& previous,
@@ -193,13 +216,17 @@ bool EntryDecoder::decode_queues(Bytes& encoding, std::size_t type_count) {
 
 /// Returns the body's size. Overwrites up to kCopySize bytes after `body`.
 [[gnu::always_inline]] inline std::optional<std::size_t> EntryDecoder::copy_body(
-    std::size_t message_count, Bytes& literals, MutableBytes body) {
-  if (message_count * kRowChunkSize > types_.end_offset - types_.offset) {
+    std::size_t message_count, std::uint8_t first_type, Bytes& literals, MutableBytes body) {
+  if (message_count > 1 + (types_.end_offset - types_.offset) / kRowChunkSize) {
     return std::nullopt;
   }
   std::size_t size = 0;
-  for (; message_count > 0; --message_count, types_.offset += kRowChunkSize) {
-    const auto type = std::to_integer<std::uint8_t>(rows_[types_.offset]);
+  for (std::size_t index = 0; index < message_count; ++index) {
+    std::uint8_t type = first_type;
+    if (index > 0) {
+      type = std::to_integer<std::uint8_t>(rows_[types_.offset]);
+      types_.offset += kRowChunkSize;
+    }
     if (type == kLiteralType) [[unlikely]] {
       const auto literal_size = consume_value<std::uint16_t>(literals);
       if (!literal_size || *literal_size > std::min(literals.size(), body.size() - size)) {
@@ -227,8 +254,8 @@ bool EntryDecoder::decode_queues(Bytes& encoding, std::size_t type_count) {
 bool EntryDecoder::decode_run(Bytes encoding, const LogPosition& previous, MutableBytes entries) {
   rows_size_ = 0;
   const auto header = consume_value<RunHeader>(encoding);
-  if (!header || !decode_rows(encoding, sizeof(EntryRow), header->entry_count, entry_rows_) ||
-      !decode_rows(encoding, 1, header->message_count, types_) ||
+  if (!header || !decode_rows(encoding, kEntryRowSize, header->entry_count, entry_rows_) ||
+      !decode_rows(encoding, 1, header->further_message_count, types_) ||
       !decode_queues(encoding, header->type_count)) {
     return false;
   }
@@ -236,10 +263,10 @@ bool EntryDecoder::decode_run(Bytes encoding, const LogPosition& previous, Mutab
   MutableBytes room = entries;
   for (; entry_rows_.offset < entry_rows_.end_offset; entry_rows_.offset += kRowChunkSize) {
     const auto row = load_value<EntryRow>(Bytes{rows_}.subspan(entry_rows_.offset));
-    const auto body_size =
-        room.size() < sizeof(EntryHeader)
-            ? std::nullopt
-            : copy_body(row.message_count, encoding, room.subspan(sizeof(EntryHeader)));
+    const auto body_size = room.size() < sizeof(EntryHeader)
+                               ? std::nullopt
+                               : copy_body(row.message_count, row.first_type, encoding,
+                                           room.subspan(sizeof(EntryHeader)));
     if (!body_size || sizeof(EntryHeader) + *body_size > kMaxEntrySize) {
       return false;
     }

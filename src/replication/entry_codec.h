@@ -27,12 +27,12 @@ class EntryEncoder {
                      ByteBuffer& output);
 
  private:
-  void split_body(std::uint32_t offset, std::uint32_t end_offset);
+  std::uint32_t add_message(std::uint32_t& offset, std::uint32_t end_offset);
 
   ByteBuffer source_;
   ByteBuffer literals_;
   std::vector<std::uint32_t> entry_offsets_;
-  std::vector<std::uint32_t> message_offsets_;
+  std::vector<std::uint32_t> message_offsets_;  // Of the types, except each entry's first.
   std::array<std::vector<std::uint32_t>, 256> offsets_by_type_;
 };
 
@@ -54,7 +54,8 @@ class EntryDecoder {
   [[nodiscard]] bool decode_rows(Bytes& encoding, std::size_t row_size, std::size_t row_count,
                                  RowQueue& queue);
   [[nodiscard]] bool decode_queues(Bytes& encoding, std::size_t type_count);
-  [[nodiscard]] std::optional<std::size_t> copy_body(std::size_t message_count, Bytes& literals,
+  [[nodiscard]] std::optional<std::size_t> copy_body(std::size_t message_count,
+                                                     std::uint8_t first_type, Bytes& literals,
                                                      MutableBytes body);
   [[nodiscard]] bool decode_run(Bytes encoding, const LogPosition& previous, MutableBytes entries);
 

@@ -182,11 +182,16 @@ TEST_F(RecoveryTest, CorruptLogIsRepairedWhicheverByteOfAnEntryIsWrong) {
   config.replication.checkpoint_interval_bytes = UINT64_MAX;
   run_for(1s);
   for (std::size_t offset = 1'000; offset < 1'300; ++offset) {
+    std::vector<std::string> names;
+    const auto has_written_offset = [&] {
+      names = *hosts[2].disk.list_files();
+      std::erase_if(names, [&](const std::string& name) {
+        return !name.ends_with(".entries") || hosts[2].disk.read_file(name)->size() <= offset;
+      });
+      return !names.empty();
+    };
+    ASSERT_TRUE(run_until(has_written_offset, 1s));
     kill_replica(2);
-    auto names = *hosts[2].disk.list_files();
-    std::erase_if(names, [&](const std::string& name) {
-      return !name.ends_with(".entries") || hosts[2].disk.read_file(name)->size() <= offset;
-    });
     hosts[2].disk.corrupt_file(names[std::max<std::size_t>(names.size(), 3) - 3], offset);
     expect_restart();
   }
