@@ -18,7 +18,3 @@ kestrel_add_benchmark(node kestrel_node_replay)
 
 add_subdirectory(central_check)
 kestrel_add_benchmark(checkpoint)
-
-# Needs libblosc-dev, liblz4-dev and libzstd-dev.
-add_executable(log_codec_benchmark EXCLUDE_FROM_ALL log_codec_benchmark.cpp)
-target_link_libraries(log_codec_benchmark PRIVATE kestrel_replication blosc lz4 zstd)
