@@ -37,7 +37,7 @@ A rename cannot replace a mount point, so each step happens inside the data dire
 commit point is the first rename to `migration.verified`, which follows the staging of all three. The old release could run between an
 interruption and the repetition, so the staged files carry a copy of the old `replica.state`, which must still match.
 
-The test kills the command before each of its renames and directory removals, repeats it, and requires the files of an uninterrupted run.
+The test kills the command before each of its renames and directory removals, or fails a sync, repeats it, and requires the files of an uninterrupted run.
 Power loss is not injected; each step syncs its directory before the next.
 
 ## What was given up

@@ -12,7 +12,7 @@ from support.risk_desk import RiskDesk
 from support.stored_data import (
     check_stored_state, check_trades, extract_cluster, load_expected_state, read_stored_state,
 )
-from support.waiting import TIMEOUT_SECONDS
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 ARCHIVES = {"format 1": ("cb9feb4", "cluster.tar.xz", "expected.json.xz"),
             "both formats": ("1d88627", "upgraded.tar.xz", "upgraded.json.xz")}
@@ -96,28 +96,62 @@ def test_backup_of_format_1_is_restored(cluster, stored_state, tmp_path, watch_d
     assert len(RiskDesk(restored_cluster).export_trades()) == len(stored_state["trades"]) - 2
 
 
-@pytest.mark.parametrize("system_call", ["rename", "rmdir"])
-def test_migration_resumes_after_a_kill_at_each_step(cluster, tmp_path, system_call):
+def run_with_fault(cluster, system_call, fault, call_number):
+    """Return the exit code of a migration whose call `call_number` of `system_call` has `fault`."""
+    return subprocess.run(
+        ["strace", "--output=/dev/null", f"--trace={system_call}",
+         f"--inject={system_call}:{fault}:when={call_number}",
+         KESTREL, "migrate", cluster.directory],
+        capture_output=True, timeout=TIMEOUT_SECONDS).returncode
+
+
+@pytest.mark.parametrize("system_call, fault, expected_exit_code, call_step", [
+    ("rename", "signal=KILL", -9, 1), ("rmdir", "signal=KILL", -9, 1),
+    ("fsync", "error=ENOSPC", 1, 5)])
+def test_migration_resumes_after_a_fault_at_each_step(cluster, tmp_path, system_call, fault,
+                                                      expected_exit_code, call_step):
     for node in cluster.get_nodes("engine"):  # Every group takes the same steps.
         shutil.rmtree(node.data_directory)
     data_directory = cluster.directory / "data"
+    for path in data_directory.glob("*/*.segment"):  # Copies of their zeros would take most time.
+        path.write_bytes(path.read_bytes().rstrip(b"\0") + bytes(4096))
     shutil.copytree(data_directory, tmp_path / "original")
     run_kestrel("migrate", cluster.directory)
     expected_files = read_files(data_directory, "**/*")
 
-    for call_number in itertools.count(1):
+    for call_number in itertools.count(1, call_step):
         shutil.rmtree(data_directory)
         shutil.copytree(tmp_path / "original", data_directory)
-        result = subprocess.run(
-            ["strace", "--output=/dev/null", f"--trace={system_call}",
-             f"--inject={system_call}:signal=KILL:when={call_number}",
-             KESTREL, "migrate", cluster.directory], capture_output=True, timeout=TIMEOUT_SECONDS)
-        if result.returncode == 0:
-            break
-        assert result.returncode == -9, result.stderr
-        run_kestrel("migrate", cluster.directory)
+        exit_code = run_with_fault(cluster, system_call, fault, call_number)
+        if exit_code != 0:
+            assert exit_code == expected_exit_code
+            run_kestrel("migrate", cluster.directory)
         assert read_files(data_directory, "**/*") == expected_files, call_number
-    assert call_number > 2
+        if exit_code == 0:
+            break
+    assert call_number > 2 * call_step
+
+
+def test_staged_files_are_not_installed_after_the_old_release_has_run(cluster):
+    for node in cluster.get_nodes("engine"):
+        shutil.rmtree(node.data_directory)
+    directory = cluster.nodes["sequencer-0"].data_directory
+    for call_number in itertools.count(1):
+        assert run_with_fault(cluster, "rename", "signal=KILL", call_number) != 0
+        if (directory / "migration.verified").exists():
+            break
+    (directory / "replica.state").write_text("a later state")
+    expect_refusal(cluster, f"a replica has run in {directory}")
+
+
+def test_ledgers_open_without_a_peer_or_the_journal(cluster):
+    node = cluster.nodes["account-service-0"]
+    newest_name = max(node.data_directory.glob("ledgers-*")).name
+    cluster.run_command("up", node.name, "--timeout=0")
+    wait_until(lambda: cluster.fetch_running_nodes()[0]["metrics"].get("stream_applied_sequence"),
+               "the stored ledgers")
+    assert node.fetch_metric("stream_applied_sequence") == int(re.search(r"\d+", newest_name)[0])
+    assert (node.data_directory / "format-1" / newest_name).exists()
 
 
 def test_directories_of_other_hosts_are_migrated_as_copies(cluster, stored_state, tmp_path):
