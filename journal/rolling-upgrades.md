@@ -45,10 +45,17 @@ engine's checkpoint, so replicas that switch at different entries have different
 that every host has been new at some time. No node may see an activation then. It is a separate executable so that the seeds of the
 other sweeps keep their runs.
 
+In 1,500 seeds, with 2,625 rollbacks and 909 activations during faults, no check failed. A poll that keeps its answers across rounds fails at seed 36.
+
+On real processes, `kestrel bench --config` ran 20,000 orders a second for 30 s on the `small` profile while all 15 nodes restarted into the
+trial release and activated it. Of 599,202 requests, none was unavailable or unanswered, and the checker found no violation; the longest
+round trip was 5.7 ms. That is one run, far below the peak rate.
+
 Not covered: the FIX adapter is no node, so its database still changes at the first start of a release. Nothing mechanical makes a
 contributor put a new file format behind the version; only a run against the previous executable shows an omission.
 
 ## A trade of an unknown account
 
 It failed an assertion in the middle of a command. The sequencer now looks up both accounts of each trade before it applies any part of
-an engine's command.
+an engine's command. `node_benchmark` shows no cost: 448, 392 and 454 ns a report with the lookup, and 490, 421 and 479 without it, in
+alternating runs on a machine at load 70. The cost of the version in each packet and ring record was not measured.
