@@ -142,6 +142,8 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                   "standard, hot-account, hot-instrument, cancel-heavy, deep-book, net, at-limit, "
                   "large-books or sweeps")
       ->excludes(trace);
+  command.add_flag("--skip-feed", options.skips_feed,
+                   "Neither receive nor check the market data feed");
   command
       .add_flag("--noisy-client", options.has_noisy_client,
                 "Add a session that sends as fast as its gateway reads")

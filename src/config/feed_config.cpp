@@ -73,6 +73,10 @@ Result<std::vector<FeedDestination>> list_feed_destinations(const Deployment& de
   return destinations;
 }
 
+std::string get_feed_interface(const Deployment& deployment, const NodeConfig& node) {
+  return deployment.feed.is_local() ? "127.0.0.1" : deployment.get_address(node);
+}
+
 Result<std::vector<AddressRange>> list_subscriber_networks(const Deployment& deployment) {
   std::vector<std::string> texts = split_list(deployment.feed.subscriber_networks);
   texts.emplace_back("127.0.0.0/8");

@@ -32,6 +32,10 @@ struct FeedConfig {
   std::uint32_t requests_per_second = 20'000;  // For each source address.
   std::uint64_t retention_bytes = std::uint64_t{64} << 30;
   Duration poll_interval = 20us;  // Of the publishing thread, if its node polls.
+
+  [[nodiscard]] bool is_local() const {
+    return destinations.find_first_not_of(", ") == std::string::npos;
+  }
 };
 
 struct FeedDestination {
@@ -56,6 +60,8 @@ struct FeedPorts {
 
 [[nodiscard]] Result<std::vector<FeedDestination>> list_feed_destinations(
     const Deployment& deployment, EngineId engine_id);
+/// Returns the address from which `node` sends its feed.
+[[nodiscard]] std::string get_feed_interface(const Deployment& deployment, const NodeConfig& node);
 /// Includes loopback and the cluster's hosts.
 [[nodiscard]] Result<std::vector<AddressRange>> list_subscriber_networks(
     const Deployment& deployment);

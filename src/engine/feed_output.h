@@ -13,7 +13,7 @@ class FeedOutput {
 
   /// Create it before the replica's first poll.
   FeedOutput(Engine& engine, const Replica& replica, FeedSink& sink, Metrics& metrics,
-             std::size_t max_backlog_size = kDefaultMaxBacklogSize);
+             std::size_t max_backlog_size);
   FeedOutput(const FeedOutput&) = delete;
   FeedOutput& operator=(const FeedOutput&) = delete;
 

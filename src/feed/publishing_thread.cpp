@@ -61,8 +61,7 @@ Result<> PublishingThread::open_send_socket(const Deployment& deployment, const 
   for (const auto& [address, port] : *destinations) {
     destinations_.push_back(parse_socket_address(address, port).value());
   }
-  const bool is_local = config_.destinations.find_first_not_of(", ") == std::string::npos;
-  interface_address_ = is_local ? "127.0.0.1" : deployment.get_address(node);
+  interface_address_ = get_feed_interface(deployment, node);
   const SocketAddress source = parse_socket_address(interface_address_, 0).value();
   auto socket = open_socket(SOCK_DGRAM);
   KESTREL_RETURN_IF_ERROR(socket);
@@ -71,7 +70,7 @@ Result<> PublishingThread::open_send_socket(const Deployment& deployment, const 
   KESTREL_RETURN_IF_ERROR(
       set_socket_option(socket_, IPPROTO_IP, IP_MULTICAST_IF, source.native.sin_addr));
   return set_socket_option(socket_, IPPROTO_IP, IP_MULTICAST_TTL,
-                           is_local ? 0 : int{config_.multicast_ttl});
+                           config_.is_local() ? 0 : int{config_.multicast_ttl});
 }
 
 std::size_t PublishingThread::write_records(Bytes records, ReplicaRole role) {

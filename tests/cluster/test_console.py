@@ -207,6 +207,23 @@ def test_controls_change_balances_limits_logins_and_instruments(cluster, console
     console.wait_for_text("#market", "Day 1: closed")
 
 
+def test_market_page_shows_prices_depth_and_trades(cluster, console):
+    maker, taker = open_session(cluster, 1), open_session(cluster, 2)
+    for quantity, side, price in [(5, "B", 990_000), (2, "B", 980_000), (9, "S", 1_010_000)]:
+        maker.enter_order(quantity, side=side, symbol="SYM003", price=price)
+    match_number = taker.execute_order(4, symbol="SYM003", price=1_010_000).match_number
+    console.find_element("[href='#market']").click()
+    console.wait_for_text("#prices", r"SYM003\s+5\s+99.00\s+101.00\s+5\s+101.00")
+    console.wait_for_text("#depth", "No open orders")
+    console.find_element("[data-symbol=SYM003]").click()
+    console.wait_for_text("#depth", r"1\s+5\s+99.00\s+101.00\s+5\s+1\s+1\s+2\s+98.00")
+    console.wait_for_text("#recent-trades", rf"101.00\s+4\s+{match_number}")
+    for size in [(1280, 720), (375, 667)]:
+        wait_for_value(lambda: console.find_clipped_elements(*size), [])
+    kill_nodes(cluster.get_nodes("engine-0"))
+    console.wait_for_text("#price-gaps", "no answer from engine 0")
+
+
 def test_figures_of_paused_gateways_are_unknown_and_not_zero(cluster, console):
     console.wait_for_text("#totals", r"Active accounts\s+0")
     for gateway in cluster.gateways:

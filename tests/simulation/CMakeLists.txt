@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
 list(FILTER sources EXCLUDE REGEX "/(main|[a-z_]*_test)\\.cpp$")
 add_library(kestrel_simulation STATIC ${sources})
 target_link_libraries(kestrel_simulation PUBLIC kestrel_accounts kestrel_client kestrel_engine
-                      kestrel_fix kestrel_gateway kestrel_checker kestrel_sequencer
+                      kestrel_feed kestrel_fix kestrel_gateway kestrel_checker kestrel_sequencer
                       kestrel_test_support)
 
 add_executable(kestrel_simulator main.cpp)

@@ -21,14 +21,15 @@ enum class Check : std::uint8_t {
   kProtocol,  // An interface contract other than the five promises.
   kLiveness,
   kHistory,      // Any finding of the checker in tools/checker.
+  kFeed,         // A subscriber has the engine's book, and no message ever changes.
   kFixDelivery,  // Each FIX report arrives, and repeats only with a mark and while unacknowledged.
   kFixDay,       // A FIX order enters once, and on no later day than that of its sending.
 };
 
 /// Indexed by Check.
-inline constexpr std::array kCheckNames{"P1",       "P2",      "P3",           "P4",
-                                        "P5",       "limits",  "login",        "protocol",
-                                        "liveness", "history", "fix_delivery", "fix_day"};
+inline constexpr std::array kCheckNames{"P1",     "P2",           "P3",       "P4",       "P5",
+                                        "limits", "login",        "protocol", "liveness", "history",
+                                        "feed",   "fix_delivery", "fix_day"};
 
 /// Ends a run. The message starts with the name of the check.
 class CheckFailure : public std::runtime_error {

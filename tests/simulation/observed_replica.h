@@ -2,6 +2,7 @@
 
 #include "core/node_context.h"
 #include "simulation/commit_observer.h"
+#include "simulation/simulated_feed.h"
 
 namespace kestrel::simulation {
 
@@ -17,6 +18,11 @@ class ObservedReplica final : public Node {
     }
   }
 
+  /// For an engine, before its first poll.
+  void attach_feed(SimulatedFeed& feed, const NodeContext& context, Poller& poller) {
+    feed_process_.emplace(feed, context, node_, poller);
+  }
+
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     node_.on_datagram(datagram, now);
   }
@@ -26,6 +32,9 @@ class ObservedReplica final : public Node {
 
   void on_flush(ClockReading now) override {
     node_.on_flush(now);
+    if (feed_process_) {
+      feed_process_->run_step(now);
+    }
     if (!node_.get_replica().is_open()) {
       return;
     }
@@ -41,6 +50,7 @@ class ObservedReplica final : public Node {
 
  private:
   ReplicaNode node_;
+  std::optional<FeedProcess> feed_process_;
   Disk& disk_;
   NodeId node_id_;
   CommitObserver& observer_;

@@ -56,7 +56,12 @@ void SimulatedCluster::add_replica_group(NodeId group) {
     if (restored_group == get_replica(context.node_id, 0)) {
       return std::make_unique<ReplicaNode>(context, host.get_disk());
     }
-    return std::make_unique<ObservedReplica<ReplicaNode>>(context, host.get_disk(), observer);
+    auto replica =
+        std::make_unique<ObservedReplica<ReplicaNode>>(context, host.get_disk(), observer);
+    if constexpr (std::same_as<ReplicaNode, EngineNode>) {
+      replica->attach_feed(feeds[context.node_id.index], context, host.get_poller());
+    }
+    return replica;
   };
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     hosts.emplace_back(environment, network, get_replica(group, index), create_replica);
@@ -78,6 +83,7 @@ void SimulatedCluster::add_hosts() {
   const ClusterConfig& config = environment.scenario.config;
   add_replica_group<SequencerNode>(make_sequencer_node());
   for (std::size_t index = 0; index < config.engine_count; ++index) {
+    feeds.emplace_back(truth, static_cast<EngineId>(index));
     add_replica_group<EngineNode>(make_engine_node(static_cast<EngineId>(index)));
   }
   for (std::size_t index = 0; index < config.account_service_count; ++index) {

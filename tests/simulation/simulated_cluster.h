@@ -10,6 +10,7 @@
 #include "simulation/order_generator.h"
 #include "simulation/plain_client.h"
 #include "simulation/racing_client.h"
+#include "simulation/simulated_feed.h"
 #include "simulation/trading_client.h"
 
 namespace kestrel::simulation {
@@ -32,6 +33,7 @@ struct SimulatedCluster {
   Network network;
   AdminClient admin;
   std::vector<TcpListener> listeners;  // Indexed by GatewayId.
+  std::deque<SimulatedFeed> feeds;     // Indexed by EngineId.
   std::deque<Host> hosts;
   std::deque<TradingClient> primary_clients;
   std::deque<TradingClient> competing_clients;   // Share accounts with the primary clients.

@@ -63,6 +63,16 @@ void finish_history_checks(SimulatedCluster& cluster, bool is_complete) {
   environment.coverage["history_skipped_checks"] = result.counts.skipped_check_count;
 }
 
+void check_feeds_converge(SimulatedCluster& cluster) {
+  Environment& environment = cluster.environment;
+  const Duration deadline = environment.scheduler.get_time() + 20s;
+  while (!std::ranges::all_of(cluster.feeds, &SimulatedFeed::has_converged) &&
+         environment.checks.require(environment.scheduler.get_time() < deadline, Check::kFeed,
+                                    "a subscriber or a replica still lacks messages")) {
+    environment.scheduler.run_for(5ms);
+  }
+}
+
 void run_cluster(Environment& environment, const std::filesystem::path& history_directory) {
   SimulatedCluster cluster{environment};
   if (!history_directory.empty()) {
@@ -84,6 +94,9 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
 
   const bool has_permanent_fault = environment.random.draw_chance(0.3);
   const bool is_complete = check_liveness(cluster, administrator, has_permanent_fault);
+  if (is_complete && !has_permanent_fault) {
+    check_feeds_converge(cluster);
+  }
   finish_history_checks(cluster, is_complete);
   if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.1)) {
     check_restored_group(cluster, administrator);

@@ -32,6 +32,7 @@ struct BenchOptions {
   SessionMode session_mode = SessionMode::kBroker;
   bool allows_real_accounts = false;
   bool has_noisy_client = false;
+  bool skips_feed = false;
   Shard shard;
   std::vector<std::string> faults;
 

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "bench/bench_options.h"
+#include "bench/report_times.h"
 
 namespace kestrel::bench {
 
@@ -39,6 +40,7 @@ struct alignas(64) ThreadProgress {
 /// Mapped by the parent process and by every load process.
 struct SharedLoadState {
   LoadControl control;
+  ReportTimes report_times;
   std::array<ThreadProgress, kMaxThreadCount> threads;
 };
 

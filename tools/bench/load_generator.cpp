@@ -43,6 +43,7 @@ Result<> LoadGenerator::log_in(std::span<ThreadPlan> plans, const BenchOptions& 
                   .deployment = deployment,
                   .genesis = genesis,
                   .control = state_->control,
+                  .report_times = state_->report_times,
                   .plans = plans.subspan(offset, thread_count),
                   .progress = progress_.subspan(offset, thread_count),
                   .history_directory = options.history_directory,

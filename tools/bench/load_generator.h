@@ -22,6 +22,7 @@ class LoadGenerator {
 
   // Any thread may call these after start_load.
 
+  [[nodiscard]] const ReportTimes& get_report_times() const { return state_->report_times; }
   [[nodiscard]] RunTime get_run_time() const;
   /// Makes every `stride`th session log in at its next gateway.
   void move_sessions(std::size_t stride);

@@ -15,6 +15,7 @@ struct LoadTask {
   const Deployment& deployment;
   const Genesis& genesis;
   const LoadControl& control;
+  ReportTimes& report_times;
   std::span<ThreadPlan> plans;
   std::span<ThreadProgress> progress;  // Parallel to `plans`.
   std::filesystem::path history_directory;

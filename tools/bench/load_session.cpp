@@ -175,6 +175,9 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   KESTREL_ASSERT(report.commit_time != 0, "the Accepted of order {} has no CommitTime",
                  to_underlying(report.order_id));
   context_.sockets.send_times.prefetch_send_time(serial_number);
+  if (ReportTimes::is_sampled(report.order_reference) && context_.report_times != nullptr) {
+    context_.report_times->record_time(report.order_reference, context_.sockets.clock.read().wall);
+  }
   const bool is_interrupted = scheduled_time < last_ready_time_ &&
                               scheduled_time < accounts_[report.account_index].ready_time;
   context_.acks.emplace_back(RequestTag{scheduled_time, serial_number},

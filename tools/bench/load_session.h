@@ -4,6 +4,7 @@
 #include <map>
 
 #include "bench/load_statistics.h"
+#include "bench/report_times.h"
 #include "bench/request_tag.h"
 #include "bench/stall_floor.h"
 #include "bench/timed_socket.h"
@@ -30,6 +31,7 @@ struct ReceivedAck {
 struct SessionContext {
   SocketContext sockets;
   history::CheckerShard& checker;
+  ReportTimes* report_times = nullptr;
   RunTime warmup{};
   Duration silence_timeout = ClientSessionConfig{}.silence_timeout;
   bool has_stress = false;                 // Then bystanders are measured separately.

@@ -136,6 +136,14 @@ class ReportBuilder {
     report_["send_delay_us"] = describe_histogram(statistics_.send_delay);
     report_["scheduled_to_accept_us"] =
         is_single_machine_ ? describe_histogram(statistics_.scheduled_to_accept) : Report{};
+    if (const auto& feed = run_.feed) {
+      report_["feed"] = {{"delay_us", describe_histogram(feed->delay)},
+                         {"age_us", describe_histogram(feed->age)},
+                         {"sample_count", feed->delay.count_samples()},
+                         {"message_count", feed->message_count},
+                         {"compared_message_count", feed->compared_message_count},
+                         {"compared_order_count", feed->compared_order_count}};
+    }
     report_["stage_ns_per_request"] = describe_stage_costs(run_.nodes);
     report_["stage_latency_us"] = is_single_machine_ ? describe_stages(run_.nodes) : Report{};
     const double share = compute_ratio(latencies.accept.count_samples_below(kLatencyGoal),

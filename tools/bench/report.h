@@ -4,6 +4,7 @@
 
 #include "bench/cluster_monitor.h"
 #include "bench/fault_schedule.h"
+#include "bench/feed_subscriber.h"
 
 namespace kestrel::bench {
 
@@ -14,7 +15,8 @@ struct RunRecord {
   LoadPlan plan;
   Duration login_duration{};
   LoadResult load;
-  std::vector<NodeRecord> nodes;  // Parallel to Deployment::nodes.
+  std::optional<FeedResult> feed;  // Its violations are also in `load`.
+  std::vector<NodeRecord> nodes;   // Parallel to Deployment::nodes.
   std::vector<FaultOutcome> faults;
   std::optional<Error> cluster_error;  // A node had exited or was unhealthy after the load.
 };

@@ -82,6 +82,9 @@ std::string format_latencies(const Report& report) {
   for (const auto& [label, stage] : report["stage_latency_us"].items()) {
     text += format_line("  " + label, "{}", format_members(stage));
   }
+  if (report.contains("feed")) {
+    text += format_line("feed delay us", "{}", format_members(report["feed"]["delay_us"]));
+  }
   const Report& second = report["worst_second"];
   const Report& gateway = report["worst_gateway"];
   return text + format_line("round trip us", "{}", format_members(report["round_trip_us"])) +

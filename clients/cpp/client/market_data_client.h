@@ -38,6 +38,8 @@ class MarketDataClient {
 
   /// Returns null unless the instrument's feed is current. The result is valid until the next poll.
   [[nodiscard]] const BookInstrument* find_instrument(std::string_view symbol) const;
+  /// During FeedListener::on_message: when the kernel received the packet that completed it.
+  [[nodiscard]] WallTime get_arrival_time() const { return arrival_time_; }
   /// `feed_index` refers to the argument of `open`.
   [[nodiscard]] const FeedReceiver& get_receiver(std::size_t feed_index) const;
 
@@ -49,6 +51,7 @@ class MarketDataClient {
   std::vector<std::unique_ptr<Feed>> feeds_;
   std::vector<pollfd> poll_entries_;
   ByteBuffer buffer_;
+  WallTime arrival_time_;
 };
 
 }  // namespace kestrel

@@ -98,7 +98,7 @@ function showPage() {
     resetAccountPage(accountId);
     selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)]);
   } else if (fragment.has("market")) {
-    selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS]);
+    selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS, ...PRICE_POLLS]);
   } else if (fragment.has("firms")) {
     selectPage("firms-page", [...COMMON_POLLS, ...FIRM_POLLS]);
   } else {
@@ -127,6 +127,7 @@ getElement("sign-out").onclick = () => {
   sessionStorage.removeItem("token");
   getElement("login-error").textContent = "";
   instruments = [];
+  prices = [];
   renderedIds.forEach((id) => renderInto(id));
   showPage();
 };

@@ -1,0 +1,73 @@
+// The market page's prices, and the depth and recent trades of one instrument.
+
+const MAX_PRICE_ROWS = 100;
+const DEPTH_LEVEL_COUNT = 8;
+const TRADE_ROW_COUNT = 8;
+
+let prices = [];
+let depthSymbol = null;
+
+function makeSymbolButton(symbol) {
+  return makeElement("button",
+    {class: "small", "data-symbol": symbol, "aria-pressed": symbol === depthSymbol}, symbol);
+}
+
+function renderPrices() {
+  const filter = getElement("instrument-filter").value.toUpperCase();
+  const shown = prices.filter(({symbol}) => symbol.toUpperCase().includes(filter)).slice(0, MAX_PRICE_ROWS);
+  const [bids, offers, lasts] = ["bid", "offer", "last"].map(
+    (name) => formatAmountColumn(shown.map((row) => row[name])));
+  const rows = shown.map((row, index) => [makeSymbolButton(row.symbol), formatCount(row.bid_quantity),
+    bids[index], offers[index], formatCount(row.offer_quantity), lasts[index]]);
+  renderInto("prices", makeTable(["Symbol", ">Bid size", ">Bid", ">Offer", ">Offer size", ">Last"], rows,
+    "No instruments"));
+}
+
+function renderDepth({symbol, state, bids, offers, trades}) {
+  renderInto("depth-symbol", makeText(`${symbol}, ${state}`));
+  const [bidPrices, offerPrices, tradePrices] = [bids, offers, trades].map(
+    (rows) => formatAmountColumn(rows.map(({price}) => price)));
+  const levelRows = Array.from({length: Math.max(bids.length, offers.length)}, (_, index) => [
+    formatCount(bids[index]?.order_count), formatCount(bids[index]?.quantity),
+    makeText(bidPrices[index] ?? NO_VALUE, "ok"), makeText(offerPrices[index] ?? NO_VALUE, "error"),
+    formatCount(offers[index]?.quantity), formatCount(offers[index]?.order_count)]);
+  renderInto("depth", makeTable([">Bid orders", ">Bid size", ">Bid", ">Offer", ">Offer size", ">Offer orders"],
+    levelRows, "No open orders"));
+  const tradeRows = trades.slice(0, TRADE_ROW_COUNT).map((trade, index) =>
+    [trade.time.slice(0, 12), tradePrices[index], formatCount(trade.quantity), trade.match_number]);
+  renderInto("recent-trades", makeTable(["UTC", ">Price", ">Size", ">Match"], tradeRows, "No recent trades"));
+}
+
+function selectDepthSymbol(symbol) {
+  depthSymbol = symbol;
+  renderInto("depth-symbol", makeText(symbol));
+  ["depth", "recent-trades"].forEach((id) => renderInto(id));
+  renderPrices();
+  refreshPoll(DEPTH_POLL, pageController.signal);
+}
+
+const DEPTH_POLL = {
+  intervalMs: 1000,
+  elementIds: ["depth", "recent-trades"],
+  fetchData: async () => depthSymbol && fetchQuery("market/depth", {symbol: depthSymbol, levels: DEPTH_LEVEL_COUNT}),
+  renderData: (depth) => depth?.symbol === depthSymbol && renderDepth(depth),
+};
+
+const PRICE_POLLS = [
+  {
+    intervalMs: 1000,
+    elementIds: ["prices"],
+    fetchData: () => fetchQuery("market/prices", {partial: true}),
+    renderData: (reply) => {
+      prices = reply.prices;
+      renderInto("price-gaps", makeText(
+        reply.unavailable_engines ? `no answer from engine ${reply.unavailable_engines.join(", ")}` : "", "error"));
+      depthSymbol === null && prices.length > 0 ? selectDepthSymbol(prices[0].symbol) : renderPrices();
+    },
+    renderUnknownId: () => renderInto("prices", makeTable([], [], "The feed is disabled")),
+  },
+  DEPTH_POLL,
+];
+
+getElement("instrument-filter").addEventListener("input", renderPrices);
+getElement("prices").onclick = ({target}) => target.dataset.symbol && selectDepthSymbol(target.dataset.symbol);

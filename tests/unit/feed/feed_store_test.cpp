@@ -1,0 +1,130 @@
+#include "feed/archive_repair.h"
+#include "feed_fixture.h"
+
+namespace kestrel::feed {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+/// Makes one pass. A null peer is down.
+void repair_store(TestReplica& replica, std::array<TestReplica*, 2> peers) {
+  ArchiveRepair repair;
+  while (const auto request = repair.find_request(*replica.store)) {
+    TestReplica* const peer = peers.at(request->peer_offset - 1);
+    repair.on_reply(*replica.store, *request,
+                    peer != nullptr ? peer->store->export_chunk(request->position) : ByteBuffer{});
+  }
+}
+
+TEST(FeedStoreTest, SyncedMessagesSurviveAPowerLossAndTheLogRepeatsTheRest) {
+  TestReplica replica;
+  replica.add_until(20'000);
+  replica.sync();
+  EXPECT_EQ(replica.store->get_synced_position(), (FeedPosition{1, 20'000}));
+  replica.add_until(60'000);
+  replica.disk.lose_power(PowerLossMode::kTear);
+  replica.restart_at({1, 19'000});
+  replica.add_until(60'000);
+  replica.sync();
+  replica.restart_at({1, 60'000});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 60'000)));
+}
+
+TEST(FeedStoreTest, SyncIsConfirmedOnlyOnceTheDiskAcceptsIt) {
+  TestReplica replica;
+  replica.disk.set_full(true);
+  replica.add_until(100);
+  replica.sync();
+  EXPECT_EQ(replica.store->get_synced_position(), FeedPosition{});
+  EXPECT_THAT(replica.store->export_chunk({1, 1}), testing::Not(IsEmpty()));
+  replica.disk.set_full(false);
+  replica.now += 1s;
+  replica.poll();
+  EXPECT_EQ(replica.store->get_synced_position(), (FeedPosition{1, 100}));
+  replica.disk.lose_power();
+  replica.restart_at({1, 100});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 100)));
+}
+
+TEST(FeedStoreTest, KeepsTheNewestMessagesWithinItsSizeAndCopiesNoOlderOnes) {
+  constexpr std::uint64_t kMaxSize = 50'000;
+  TestReplica peer;
+  peer.add_until(50'000);
+  TestReplica replica{kMaxSize};
+  for (std::uint64_t end_number = 500; end_number <= 50'000; end_number += 500) {
+    replica.add_until(end_number);
+    replica.sync();
+    ASSERT_LE(replica.disk.get_used_bytes(), kMaxSize);
+  }
+  const std::uint64_t first_number = replica.store->find_first_complete_number();
+  EXPECT_THAT(first_number, testing::AllOf(testing::Gt(30'000), testing::Lt(45'000)));
+  repair_store(replica, {&peer, &peer});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(first_number, 50'000)));
+}
+
+TEST(FeedStoreTest, KeepsOnlyTheCurrentAndThePreviousSession) {
+  TestReplica replica;
+  for (std::uint64_t day_number = 2; day_number <= 3; ++day_number) {
+    replica.add_until(10);
+    replica.start_session(day_number);
+  }
+  replica.sync();
+  replica.restart_at({3, 1});
+  EXPECT_THAT(replica.list_ranges(1, 10), IsEmpty());
+  EXPECT_THAT(replica.list_ranges(2, 10), ElementsAre(Pair(1, 10)));
+}
+
+TEST(FeedStoreTest, FillsEachHoleFromThePeerThatHasIt) {
+  TestReplica replica;
+  TestReplica first_peer;
+  TestReplica second_peer;
+  replica.add_until(100);
+  replica.skip_to({1, 40'000});
+  replica.add_until(40'010);
+  first_peer.skip_to({1, 25'000});
+  first_peer.add_until(50'000);
+  second_peer.add_until(20'000);
+  repair_store(replica, {nullptr, nullptr});
+  EXPECT_EQ(replica.store->find_first_complete_number(), 40'000);
+  repair_store(replica, {&first_peer, &second_peer});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 20'000), Pair(25'000, 40'010)));
+  second_peer.add_until(30'000);
+  repair_store(replica, {&first_peer, &second_peer});
+  replica.sync();
+  replica.restart_at({1, 40'010});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 40'010)));
+}
+
+TEST(FeedStoreTest, CorruptSegmentIsNeverServedAndIsCopiedAgain) {
+  TestReplica replica;
+  TestReplica peer;
+  replica.add_until(100);
+  peer.add_until(100);
+  replica.sync();
+  replica.disk.corrupt_file(replica.disk.list_files()->at(0), 200);
+  replica.restart_at({1, 100});
+  EXPECT_THAT(replica.list_ranges(), IsEmpty());
+  repair_store(replica, {&peer, nullptr});
+  replica.sync();
+  replica.restart_at({1, 100});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 100)));
+}
+
+TEST(FeedStoreTest, UsesNoMessageOfAnotherCluster) {
+  TestReplica replica;
+  TestReplica peer;
+  replica.add_until(100);
+  peer.add_until(100);
+  replica.sync();
+  replica.harness.genesis.id = 8;
+  replica.restart_at({1, 100});
+  repair_store(replica, {&peer, &peer});
+  replica.poll();
+  EXPECT_THAT(replica.list_ranges(), IsEmpty());
+  EXPECT_THAT(replica.disk.list_files().value(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::feed
