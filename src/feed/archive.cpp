@@ -206,25 +206,23 @@ ByteBuffer Archive::read_encoded(FeedPosition position) {
       disk_.open_file(format_segment_name(segment->first)).and_then([&](const auto& file) {
         return file->read(entry.offset, bytes);
       });
-  return bytes;
-}
-
-std::optional<Chunk> Archive::read_chunk(FeedPosition position) {
-  const auto segment = find_segment(position);
-  if (segment == segments_.end() || segment->first > position) {
-    return std::nullopt;
-  }
-  const ByteBuffer encoded = read_encoded(position);
-  Bytes unread = encoded;
-  auto chunk = Chunk::consume_encoded(unread, genesis_id_);
-  if (chunk && chunk->has_position(position)) {
-    return std::move(*chunk);
+  const auto header = Chunk::check_encoded(bytes, genesis_id_);
+  if (header && header->first == FeedPosition{position.day_number, entry.first_number}) {
+    return bytes;
   }
   error_count_.add();
   spdlog::warn("removing the feed's segment {}: {}", format_segment_name(segment->first),
-               chunk ? "a chunk has the wrong position" : chunk.error().message);
+               header ? "a chunk has the wrong position" : header.error().message);
   remove_segment(segment);
-  return std::nullopt;
+  return {};
+}
+
+std::optional<Chunk> Archive::read_chunk(FeedPosition position) {
+  if (find_first(position) != position) {
+    return std::nullopt;
+  }
+  auto chunk = Chunk::decode(read_encoded(position), genesis_id_);
+  return chunk && chunk->has_position(position) ? std::optional{std::move(*chunk)} : std::nullopt;
 }
 
 std::optional<Archive::Range> Archive::find_hole(FeedPosition first,

@@ -39,8 +39,9 @@ class Archive {
   void poll(MonotonicTime now);
 
   /// Returns the encoded chunk that has `position`, or else the session's next one, or no bytes.
+  /// Removes the segment of a corrupt one.
   [[nodiscard]] ByteBuffer read_encoded(FeedPosition position);
-  /// Returns std::nullopt if there is none, or if it is corrupt, which removes its segment.
+  /// Likewise, but only the chunk that has `position`.
   [[nodiscard]] std::optional<Chunk> read_chunk(FeedPosition position);
 
   /// Returns the first range of missing messages from `first` to `end_number`.

@@ -14,21 +14,22 @@ std::uint32_t compute_checksum(const ChunkHeader& header, Bytes payload) {
 
 }  // namespace
 
-Result<Chunk> Chunk::consume_encoded(Bytes& bytes, std::uint64_t genesis_id) {
+Result<ChunkHeader> Chunk::check_encoded(Bytes bytes, std::uint64_t genesis_id) {
   const auto header = consume_value<ChunkHeader>(bytes);
-  if (!header || header->payload_size > bytes.size()) {
-    return make_error("a chunk is truncated");
-  }
-  const Bytes payload = bytes.first(header->payload_size);
-  bytes = bytes.subspan(payload.size());
-  if (header->checksum != compute_checksum(*header, payload)) {
+  if (!header || header->checksum != compute_checksum(*header, bytes)) {
     return make_error("a chunk has the wrong checksum");
   }
   if (header->version != ChunkHeader::kVersion || header->genesis_id != genesis_id) {
     return make_error("a chunk has version {} and genesis {:016x}, not {} and {:016x}",
                       header->version, header->genesis_id, ChunkHeader::kVersion, genesis_id);
   }
-  auto blocks = decompress_messages(payload);
+  return *header;
+}
+
+Result<Chunk> Chunk::decode(Bytes bytes, std::uint64_t genesis_id) {
+  const auto header = check_encoded(bytes, genesis_id);
+  KESTREL_RETURN_IF_ERROR(header);
+  auto blocks = decompress_messages(bytes.subspan(sizeof(ChunkHeader)));
   KESTREL_RETURN_IF_ERROR(blocks);
   Chunk chunk{header->first};
   chunk.blocks_ = std::move(*blocks);

@@ -27,8 +27,9 @@ class Chunk {
 
   explicit Chunk(FeedPosition first = {}) : first_{first} {}
 
-  /// Removes one result of `encode` from `bytes`. Fails if it is corrupt or another cluster's.
-  [[nodiscard]] static Result<Chunk> consume_encoded(Bytes& bytes, std::uint64_t genesis_id);
+  /// Both take one result of `encode`, and fail if it is corrupt or another cluster's.
+  [[nodiscard]] static Result<ChunkHeader> check_encoded(Bytes bytes, std::uint64_t genesis_id);
+  [[nodiscard]] static Result<Chunk> decode(Bytes bytes, std::uint64_t genesis_id);
   [[nodiscard]] ByteBuffer encode(std::uint64_t genesis_id) const;
 
   /// `block` is one message behind its length.

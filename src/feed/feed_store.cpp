@@ -177,7 +177,7 @@ ByteBuffer FeedStore::export_chunk(FeedPosition position) {
 }
 
 Result<std::uint64_t> FeedStore::import_chunk(Bytes encoded) {
-  const auto chunk = Chunk::consume_encoded(encoded, genesis_id_);
+  const auto chunk = Chunk::decode(encoded, genesis_id_);
   KESTREL_RETURN_IF_ERROR(chunk);
   if (chunk->get_first().day_number == next_.day_number) {
     archive_missing(*chunk, open_chunk_.get_first().message_number);

@@ -59,6 +59,8 @@ void SnapshotServer::poll(bool is_current, MonotonicTime now) {
       close_connection(connection_id);
     } else if (client.requested_session && !client.snapshot) {
       answer_login(connection_id, is_current, now);
+    } else if (client.snapshot && client.written_size == client.snapshot->packets.size()) {
+      write_snapshot(connection_id);
     }
   }
 }
@@ -136,8 +138,12 @@ SnapshotServer::Snapshot SnapshotServer::build_snapshot() const {
 void SnapshotServer::write_snapshot(ConnectionId connection_id) {
   Client& client = clients_.at(connection_id);
   const Bytes packets = client.snapshot->packets;
-  client.written_size += transport_.write(connection_id, packets.subspan(client.written_size));
-  if (client.written_size == packets.size()) {
+  if (client.written_size < packets.size()) {
+    client.written_size += transport_.write(connection_id, packets.subspan(client.written_size));
+  }
+  // After an earlier close, a slow reader's heartbeat would cause a reset that destroys the rest.
+  if (client.written_size == packets.size() &&
+      transport_.get_unacknowledged_size(connection_id) == 0) {
     snapshot_count_.add();
     close_connection(connection_id);
   }

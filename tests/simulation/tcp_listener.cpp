@@ -75,7 +75,7 @@ void TcpListener::deliver_connection_events(ConnectionId connection_id, Connecti
   if (connection.take_writable_event(TcpSide::kServer)) {
     handler.on_writable(connection_id);
   }
-  if (paused_ids_.contains(connection_id)) {
+  if (!connections_[to_underlying(connection_id)] || paused_ids_.contains(connection_id)) {
     return;
   }
   if (const ByteBuffer bytes = connection.read_bytes(TcpSide::kServer); !bytes.empty()) {

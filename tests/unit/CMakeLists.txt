@@ -24,3 +24,6 @@ target_link_libraries(io_test PRIVATE kestrel_client)
 # These tests start from converted state of format 1.
 target_link_libraries(channel_test PRIVATE kestrel_migrate)
 target_link_libraries(engine_test PRIVATE kestrel_migrate)
+
+target_compile_definitions(
+  wire_test PRIVATE KESTREL_ITCH_FIXTURE="${PROJECT_SOURCE_DIR}/tests/fixtures/itch_messages.txt")

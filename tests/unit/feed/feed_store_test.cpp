@@ -105,7 +105,8 @@ TEST(FeedStoreTest, CorruptSegmentIsNeverServedAndIsCopiedAgain) {
   replica.sync();
   replica.disk.corrupt_file(replica.disk.list_files()->at(0), 200);
   replica.restart_at({1, 100});
-  EXPECT_THAT(replica.list_ranges(), IsEmpty());
+  EXPECT_THAT(replica.store->export_chunk({1, 1}), IsEmpty());
+  EXPECT_EQ(replica.store->find_first_complete_number(), 100);
   repair_store(replica, {&peer, nullptr});
   replica.sync();
   replica.restart_at({1, 100});

@@ -112,6 +112,7 @@ class SnapshotServerTest : public testing::Test, private ConnectionTransport {
   struct Client {
     std::size_t window_size = SIZE_MAX;
     ByteBuffer input;
+    std::size_t unacknowledged_size = 0;
     bool is_closed = false;
   };
 
@@ -160,6 +161,9 @@ class SnapshotServerTest : public testing::Test, private ConnectionTransport {
   std::uint32_t get_peer_address(ConnectionId connection_id) override {
     return to_underlying(connection_id) / 100;
   }
+  std::size_t get_unacknowledged_size(ConnectionId connection_id) override {
+    return clients_[to_underlying(connection_id)].unacknowledged_size;
+  }
   bool has_unread_input(ConnectionId /*connection_id*/) override { return false; }
   void close(ConnectionId connection_id) override {
     clients_[to_underlying(connection_id)].is_closed = true;
@@ -174,6 +178,14 @@ TEST_F(SnapshotServerTest, NextSnapshotOfALargeBookWaitsAndIsThenCurrent) {
   replica_.add_until(10'003);
   EXPECT_EQ(poll_after(9ms, 2), "waiting");
   EXPECT_EQ(poll_after(2ms, 2), "next 10003, closed");
+}
+
+TEST_F(SnapshotServerTest, ClosesOnlyOnceTheClientHasEveryByte) {
+  replica_.add_until(10);
+  clients_[1].unacknowledged_size = 1;
+  EXPECT_EQ(log_in(1), "next 10");
+  clients_[1].unacknowledged_size = 0;
+  EXPECT_EQ(poll_after({}, 1), "next 10, closed");
 }
 
 TEST_F(SnapshotServerTest, SlowReadersHoldAtMostFourSnapshotsUntilTheirTimeout) {
