@@ -155,6 +155,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has under 10% or under two hours of disk space left"
+      - alert: KestrelFeedDegraded
+        expr: >-
+          kestrel_feed_incomplete_messages > 0
+          or increase(kestrel_feed_send_errors_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot send its feed, or lacks some of the day's messages"
       - alert: KestrelReceiveDrops
         expr: increase(kestrel_udp_receive_drops_total[1m]) > 0
         for: 2m

@@ -55,6 +55,18 @@ tests:
           - exp_labels: {severity: critical, node: sequencer-1}
             exp_annotations: {summary: sequencer-1 has under 10% or under two hours of disk space left}
 
+  - name: one replica has copied its feed from its peers, and another has not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_feed_incomplete_messages{node="engine-0-0"}', values: 9 9 0x8}
+      - {series: 'kestrel_feed_incomplete_messages{node="engine-0-1"}', values: 9x10}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: KestrelFeedDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning, node: engine-0-1}
+            exp_annotations: {summary: "engine-0-1 cannot send its feed, or lacks some of the day's messages"}
+
   - name: one host loses its links to two others
     interval: 5s
     input_series:

@@ -99,6 +99,13 @@ def test_text_report_shows_both_latencies():
         assert text in output
 
 
+def test_feed_is_compared_with_the_logs_across_an_engine_crash():
+    feed = run_bench(*SHORT_LOAD, "--fault", "engine-crash")["feed"]
+    assert feed["message_count"] == feed["compared_message_count"] > 1000
+    assert feed["compared_order_count"] > 0 and feed["sample_count"] > 0
+    assert "feed" not in run_bench(*SHORT_LOAD, "--skip-feed")
+
+
 def test_surge_raises_the_offered_rate():
     report = run_bench("--rate", 2000, "--duration", 3, "--warmup", 0, "--surge", "8000:1:1",
                        "--seed", 1)

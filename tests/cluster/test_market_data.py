@@ -15,7 +15,7 @@ from kestrel_client import (
 from kestrel_client.connection import resolve_address
 from kestrel_client.feed_receiver import MOLD_HEADER
 from kestrel_client.messages import CancelOrder, ReplaceOrder
-from support.cluster import kill_nodes
+from support.cluster import BUILD_DIRECTORY, kill_nodes, run_program
 from support.feed import (
     describe_messages, download_snapshot, fetch_feeds, request_messages, request_packet,
     request_session,
@@ -216,6 +216,12 @@ def test_prices_and_depth_show_the_book_and_the_last_trades(cluster, desk):
     assert [trade["match_number"] for trade in depth["trades"]] == [str(match_number)]
     assert re.search(r"offer +101\.0000 +5 +1", desk.run_command("market depth SYM000").stdout)
     desk.expect_refusal("unknown_instrument", "market depth NONE")
+    feed = fetch_feeds(desk)[0]
+    assert run_program(
+        BUILD_DIRECTORY / "show_book", "SYM000", feed["destinations"][0], feed["request_address"],
+        feed["snapshot_address"],
+    ).stdout.splitlines() == [
+        "bid 8 at 99.0000", "bid 2 at 98.0000", "bid 1 at 97.0000", "offer 5 at 101.0000"]
 
     kill_nodes(cluster.get_nodes("engine-1"))
     result = desk.run_command("market prices --timeout 0.5", expected_exit_code=1)

@@ -4,15 +4,16 @@ import csv
 
 import pytest
 
-from kestrel_client import parse_price
+from kestrel_client import MarketDataClient, parse_price
 from kestrel_client.messages import AccountQuery, AccountQueryResponse, Executed
 from support.cluster import kill_nodes
+from support.feed import fetch_feeds
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session, send_login
 from support.stored_data import (
     check_stored_state, check_trades, extract_cluster, load_expected_state,
 )
-from support.waiting import wait_until
+from support.waiting import wait_for_value, wait_until
 
 
 @pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda", "1d88627"])
@@ -51,6 +52,24 @@ def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_clu
     stored_cluster.run_command("down")
     stored_cluster.start_nodes()
     check_stored_state(stored_cluster, stored_state)
+
+
+def test_first_feed_session_has_the_stored_instruments_and_orders(stored_cluster, stored_state):
+    expected_states = {instrument["symbol"]: "H" if instrument["halted"] else "T"
+                       for instrument in stored_state["instruments"]}
+    expected_quantities = sorted(
+        quantity for account_id in [1, 2, 3, 5, 6, 7]
+        for quantity in open_session(stored_cluster, account_id).restated_orders.values())
+    assert "NEW" in expected_states and expected_quantities
+    with MarketDataClient(fetch_feeds(RiskDesk(stored_cluster)), uses_snapshots=False) as client:
+        def read_books():
+            client.poll_events()
+            return ({symbol: instrument.state for book in client.get_books()
+                     for symbol, instrument in book.instruments.items()},
+                    sorted(order.quantity for book in client.get_books()
+                           for order in book.orders.values()))
+
+        wait_for_value(read_books, (expected_states, expected_quantities))
 
 
 def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster, stored_state):
