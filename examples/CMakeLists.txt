@@ -7,3 +7,5 @@ endif()
 
 add_executable(enter_order enter_order.cpp)
 target_link_libraries(enter_order PRIVATE kestrel::client)
+add_executable(show_book show_book.cpp)
+target_link_libraries(show_book PRIVATE kestrel::client)

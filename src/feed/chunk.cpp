@@ -33,9 +33,8 @@ Result<Chunk> Chunk::decode(Bytes bytes, std::uint64_t genesis_id) {
   KESTREL_RETURN_IF_ERROR(blocks);
   Chunk chunk{header->first};
   chunk.blocks_ = std::move(*blocks);
-  for (Bytes unread = chunk.blocks_; !consume_block(unread).empty();) {
-    chunk.offsets_.push_back(chunk.blocks_.size() - unread.size());
-  }
+  chunk.index_blocks();
+  chunk.count_ = chunk.offsets_.size() - 1;
   if (chunk.get_count() != header->message_count) {
     return make_error("a chunk has {} messages, not {}", chunk.get_count(), header->message_count);
   }
@@ -58,11 +57,19 @@ ByteBuffer Chunk::encode(std::uint64_t genesis_id) const {
 void Chunk::reset(FeedPosition first) {
   first_ = first;
   blocks_.clear();
+  count_ = 0;
   offsets_.resize(1);
+}
+
+void Chunk::index_blocks() const {
+  for (Bytes unread = Bytes{blocks_}.subspan(offsets_.back()); !consume_block(unread).empty();) {
+    offsets_.push_back(blocks_.size() - unread.size());
+  }
 }
 
 Bytes Chunk::select_blocks(std::uint64_t message_number, std::size_t max_count,
                            std::size_t max_size, std::size_t& count) const {
+  index_blocks();
   const auto offsets = std::span{offsets_}.subspan(message_number - first_.message_number);
   const auto ends = offsets.subspan(1, std::min(max_count, offsets.size() - 1));
   const std::size_t selected_count =

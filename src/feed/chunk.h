@@ -32,10 +32,10 @@ class Chunk {
   [[nodiscard]] static Result<Chunk> decode(Bytes bytes, std::uint64_t genesis_id);
   [[nodiscard]] ByteBuffer encode(std::uint64_t genesis_id) const;
 
-  /// `block` is one message behind its length.
-  void add_block(Bytes block) {
-    append_bytes(blocks_, block);
-    offsets_.push_back(blocks_.size());
+  /// `blocks` holds `count` messages, each behind its length.
+  void add_blocks(Bytes blocks, std::size_t count) {
+    append_bytes(blocks_, blocks);
+    count_ += count;
   }
   /// Keeps the memory.
   void reset(FeedPosition first);
@@ -44,7 +44,7 @@ class Chunk {
   [[nodiscard]] FeedPosition get_end() const {
     return {first_.day_number, first_.message_number + get_count()};
   }
-  [[nodiscard]] std::size_t get_count() const { return offsets_.size() - 1; }
+  [[nodiscard]] std::size_t get_count() const { return count_; }
   [[nodiscard]] bool has_position(FeedPosition position) const {
     return position >= first_ && position < get_end();
   }
@@ -55,9 +55,13 @@ class Chunk {
                                     std::size_t max_size, std::size_t& count) const;
 
  private:
+  /// Completes `offsets_`. Most chunks are never read, so adding a block does not.
+  void index_blocks() const;
+
   FeedPosition first_;
   ByteBuffer blocks_;
-  std::vector<std::uint32_t> offsets_{0};  // Of each block, and of the end.
+  std::size_t count_ = 0;
+  mutable std::vector<std::uint32_t> offsets_{0};  // Of each block, and of the end.
 };
 
 }  // namespace kestrel::feed

@@ -22,30 +22,44 @@ FeedStore::FeedStore(const NodeContext& context, Disk& disk, std::uint64_t max_a
           "feed_contradictions_total", "Feed messages that contradict the earlier ones")} {}
 
 void FeedStore::add_records(Bytes records) {
+  while (!records.empty()) {
+    const Bytes unread = records;
+    const std::size_t count =
+        apply_messages(records, Chunk::kMaxMessageCount - open_chunk_.get_count());
+    if (count == 0) {
+      on_marker(load_value<FeedMarker>(consume_block(records)));
+    } else if (!is_in_image_) {
+      add_blocks(unread.first(unread.size() - records.size()), count);
+    }
+  }
+}
+
+std::size_t FeedStore::apply_messages(Bytes& records, std::size_t max_count) {
+  Bytes unread = records;
   Bytes ahead = records;
   for (int count = 0; count < kPrefetchDistance; ++count) {
     book_.prefetch_message(consume_block(ahead));
   }
-  while (!records.empty()) {
+  std::size_t count = 0;
+  for (; count < max_count; ++count) {
     book_.prefetch_message(consume_block(ahead));
-    const Bytes unread = records;
-    const Bytes record = consume_block(records);
-    KESTREL_ASSERT(!record.empty(), "{} bytes are no whole record", records.size());
-    if (is_feed_marker(record)) [[unlikely]] {
-      on_marker(load_value<FeedMarker>(record));
-      continue;
+    Bytes remainder = unread;
+    const Bytes record = consume_block(remainder);
+    if (record.empty() || is_feed_marker(record)) {
+      break;
     }
+    unread = remainder;
     if (!book_.apply_message(record)) [[unlikely]] {
       if (contradiction_count_.get_value() == 0) {
         spdlog::error("feed message {} of day {} has type {}, and contradicts the book",
-                      next_.message_number, next_.day_number, static_cast<char>(record.front()));
+                      next_.message_number + count, next_.day_number,
+                      static_cast<char>(record.front()));
       }
       contradiction_count_.add();
     }
-    if (!is_in_image_) {
-      add_block(unread.first(kBlockLengthSize + record.size()));
-    }
   }
+  records = unread;
+  return count;
 }
 
 void FeedStore::on_marker(const FeedMarker& marker) {
@@ -65,10 +79,10 @@ void FeedStore::on_marker(const FeedMarker& marker) {
   archive_.start_session(next_.day_number);
 }
 
-void FeedStore::add_block(Bytes block) {
-  open_chunk_.add_block(block);
-  ++next_.message_number;
-  message_count_.add();
+void FeedStore::add_blocks(Bytes blocks, std::size_t count) {
+  open_chunk_.add_blocks(blocks, count);
+  next_.message_number += count;
+  message_count_.add(count);
   if (open_chunk_.get_count() == Chunk::kMaxMessageCount) {
     seal_chunk();
   }
@@ -97,9 +111,10 @@ void FeedStore::archive_missing(const Chunk& chunk, std::uint64_t end_number) {
       return archive_.add_chunk(chunk);
     }
     Chunk part{hole->first};
-    for (std::size_t count = 0; count < missing_count;) {
-      part.add_block(chunk.select_blocks(hole->first.message_number + count, 1, UINT16_MAX, count));
-    }
+    std::size_t count = 0;
+    const Bytes blocks =
+        chunk.select_blocks(hole->first.message_number, missing_count, UINT32_MAX, count);
+    part.add_blocks(blocks, count);
     archive_.add_chunk(part);
   }
 }

@@ -47,7 +47,9 @@ class FeedStore {
  private:
   void on_marker(const FeedMarker& marker);
   void request_sync();
-  void add_block(Bytes block);
+  /// Removes the messages before the first marker from `records`, and returns their number.
+  [[nodiscard]] std::size_t apply_messages(Bytes& records, std::size_t max_count);
+  void add_blocks(Bytes blocks, std::size_t count);
   /// Archives the open chunk, and starts an empty one at `next_`.
   void seal_chunk();
   /// Archives the messages of `chunk` before `end_number` that the archive lacks.

@@ -1,6 +1,7 @@
 #include "feed/message_codec.h"
 
-#include <isa-l/igzip_lib.h>
+#define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_c_literalCompressionMode.
+#include <zstd.h>
 
 #include <memory>
 
@@ -30,11 +31,8 @@ constexpr std::uint8_t kSymbolFlag = 0x80;  // The symbol follows in kVerbatim.
 constexpr std::size_t kMaxColumnSize = 16 << 20;
 constexpr std::size_t kMaxVarintSize = 10;
 constexpr std::int64_t kCent = 100;
-
-struct ColumnHeader {
-  std::uint32_t size = 0;
-  std::uint32_t deflated_size = 0;
-};
+/// Leaves little but Huffman coding: the columns have few repetitions, and searching is the cost.
+constexpr int kCompressionLevel = -100;
 
 std::uint64_t encode_zigzag(std::uint64_t value) { return (value << 1) ^ -(value >> 63); }
 std::uint64_t decode_zigzag(std::uint64_t value) { return (value >> 1) ^ -(value & 1); }
@@ -62,8 +60,12 @@ struct Predictor {
 /// The one description of the columns. `coder` either reads or sets each field that it is given.
 template <typename Message>
 void code_fields(auto& coder, Predictor& last, Message& message) {
-  coder.code_difference(kTimes, message.header.timestamp, last.timestamp);
-  last.timestamp = message.header.timestamp;
+  // The tracking number and the timestamp, because 8 bytes are one load and 6 are six.
+  auto& time = reinterpret_cast<
+      std::conditional_t<std::is_const_v<Message>, const itch::Uint64, itch::Uint64>&>(
+      message.header.tracking_number);
+  coder.code_difference(kTimes, time, last.timestamp);
+  last.timestamp = time;
   coder.code_value(kLocates, message.header.locate);
   if constexpr (requires { message.original_reference; }) {
     coder.code_difference(kAges, message.original_reference, last.order_reference);
@@ -97,7 +99,7 @@ class Encoder {
     }
   }
 
-  void add_message(Bytes message) {
+  [[gnu::flatten]] void add_message(Bytes message) {
     bool is_coded = false;
     itch::visit_message_of<itch::AddOrder, itch::OrderDelete, itch::OrderExecuted,
                            itch::OrderReplace, itch::OrderCancel>(
@@ -127,9 +129,6 @@ class Encoder {
   template <typename Message>
   bool try_add_fields(const Message& message) {
     std::uint8_t type = Message::kType;
-    if (message.header.tracking_number != 0) {
-      return false;
-    }
     if constexpr (requires { message.symbol; }) {
       if (message.side != 'B' && message.side != 'S') {
         return false;
@@ -149,11 +148,16 @@ class Encoder {
 
   void write_varint(Column column, std::uint64_t value) {
     std::uint8_t* end = ends_[column];
-    for (; value >= 0x80; value >>= 7) {
+    for (; value >= 1 << 21; value >>= 7) [[unlikely]] {
       *end++ = value | 0x80;
     }
-    *end++ = value;
-    ends_[column] = end;
+    // The size of most values is unpredictable, so the last three bytes take no branch.
+    const std::uint32_t has_second = value >= 1 << 7;
+    const std::uint32_t has_third = value >= 1 << 14;
+    const std::uint32_t digits = (value & 0x7F) | (value << 1 & 0x7F00) | (value << 2 & 0x7F0000) |
+                                 has_second << 7 | has_third << 15;
+    std::memcpy(end, &digits, sizeof(digits));
+    ends_[column] = end + 1 + has_second + has_third;
   }
 
   void write_verbatim(Bytes bytes) {
@@ -175,10 +179,12 @@ class Decoder {
 
   /// Returns std::nullopt if a column is too short or invalid.
   std::optional<ByteBuffer> decode_messages() {
-    blocks_.reserve(columns_[kTypes].size() * (kBlockLengthSize + sizeof(itch::AddOrder)));
+    blocks_.resize(columns_[kTypes].size() * (kBlockLengthSize + sizeof(itch::AddOrder)) +
+                   columns_[kVerbatim].size());
     for (const std::byte type : columns_[kTypes]) {
       decode_message(static_cast<std::uint8_t>(type));
     }
+    blocks_.resize(size_);
     return is_valid_ ? std::optional{std::move(blocks_)} : std::nullopt;
   }
 
@@ -192,27 +198,28 @@ class Decoder {
   }
 
  private:
-  void decode_message(std::uint8_t type) {
+  [[gnu::flatten]] void decode_message(std::uint8_t type) {
     switch (type & ~(kSellFlag | kSymbolFlag)) {
       case itch::AddOrder::kType:
         return decode_add_order(type);
       case itch::OrderDelete::kType:
-        return append_message(decode_fields<itch::OrderDelete>());
+        return code_fields(*this, last_, append_message<itch::OrderDelete>());
       case itch::OrderExecuted::kType:
-        return append_message(decode_fields<itch::OrderExecuted>());
+        return code_fields(*this, last_, append_message<itch::OrderExecuted>());
       case itch::OrderReplace::kType:
-        return append_message(decode_fields<itch::OrderReplace>());
+        return code_fields(*this, last_, append_message<itch::OrderReplace>());
       case itch::OrderCancel::kType:
-        return append_message(decode_fields<itch::OrderCancel>());
+        return code_fields(*this, last_, append_message<itch::OrderCancel>());
       default:
         const Bytes message = read_verbatim(read_varint(kVerbatim));
         is_valid_ = is_valid_ && !message.empty() && message.size() <= UINT16_MAX;
-        append_block(blocks_, message);
+        std::ranges::copy(message, append_block(message.size()));
     }
   }
 
   void decode_add_order(std::uint8_t type) {
-    auto message = decode_fields<itch::AddOrder>();
+    auto& message = append_message<itch::AddOrder>();
+    code_fields(*this, last_, message);
     Symbol& symbol = last_.get_instrument(message.header.locate).symbol;
     if ((type & kSymbolFlag) != 0) {
       Bytes bytes = read_verbatim(sizeof(Symbol));
@@ -220,17 +227,18 @@ class Decoder {
     }
     message.symbol = symbol;
     message.side = (type & kSellFlag) != 0 ? 'S' : 'B';
-    append_message(message);
+  }
+
+  std::byte* append_block(std::size_t size) {
+    std::byte* const block = &blocks_[std::exchange(size_, size_ + kBlockLengthSize + size)];
+    new (block) itch::Uint16{static_cast<std::uint16_t>(size)};
+    return block + kBlockLengthSize;
   }
 
   template <typename Message>
-  Message decode_fields() {
-    Message message;
-    code_fields(*this, last_, message);
-    return message;
+  Message& append_message() {
+    return *new (append_block(sizeof(Message))) Message;
   }
-
-  void append_message(const auto& message) { append_block(blocks_, to_bytes(message)); }
 
   std::uint64_t read_varint(Column column) {
     std::uint64_t value = 0;
@@ -257,49 +265,30 @@ class Decoder {
 
   std::array<Bytes, kColumnCount> columns_;
   Predictor last_;
-  ByteBuffer blocks_;
+  ByteBuffer blocks_;  // Large enough for any input. The first `size_` bytes are written.
+  std::size_t size_ = 0;
   bool is_valid_ = true;
 };
 
-/// ISA-L does not write to its input, but takes it without const.
-std::uint8_t* get_library_pointer(Bytes bytes) {
-  return reinterpret_cast<std::uint8_t*>(const_cast<std::byte*>(bytes.data()));
+void append_column(ByteBuffer& output, Bytes column, ZSTD_CCtx* context) {
+  const std::size_t offset = output.size();
+  output.resize(offset + ZSTD_compressBound(column.size()));
+  const std::size_t size = ZSTD_compress2(context, &output[offset], output.size() - offset,
+                                          column.data(), column.size());
+  KESTREL_ASSERT(!ZSTD_isError(size), "compressing {} bytes failed: {}", column.size(),
+                 ZSTD_getErrorName(size));
+  output.resize(offset + size);
 }
 
-void append_column(ByteBuffer& output, Bytes column, isal_zstream& stream, Bytes level_buffer) {
-  const std::size_t header_offset = output.size();
-  const std::size_t capacity = column.size() + column.size() / 8 + ISAL_DEF_MAX_HDR_SIZE;
-  output.resize(header_offset + sizeof(ColumnHeader) + capacity);
-  isal_deflate_stateless_init(&stream);
-  stream.level = 1;
-  stream.level_buf = get_library_pointer(level_buffer);
-  stream.level_buf_size = level_buffer.size();
-  stream.end_of_stream = 1;
-  stream.next_in = get_library_pointer(column);
-  stream.avail_in = column.size();
-  stream.next_out = get_library_pointer(Bytes{output}.last(capacity));
-  stream.avail_out = capacity;
-  const int status = isal_deflate_stateless(&stream);
-  KESTREL_ASSERT(status == COMP_OK, "deflating {} bytes returned {}", column.size(), status);
-  const ColumnHeader header{static_cast<std::uint32_t>(column.size()), stream.total_out};
-  std::memcpy(&output[header_offset], &header, sizeof(header));
-  output.resize(header_offset + sizeof(header) + header.deflated_size);
-}
-
-bool consume_column(Bytes& input, ByteBuffer& column, inflate_state& state) {
-  const auto header = consume_value<ColumnHeader>(input);
-  if (!header || header->size > kMaxColumnSize || header->deflated_size > input.size()) {
+bool consume_column(Bytes& input, ByteBuffer& column, ZSTD_DCtx* context) {
+  const std::size_t frame_size = ZSTD_findFrameCompressedSize(input.data(), input.size());
+  const std::uint64_t size = ZSTD_getFrameContentSize(input.data(), input.size());
+  if (ZSTD_isError(frame_size) || size > kMaxColumnSize) {
     return false;
   }
-  column.resize(header->size);
-  isal_inflate_init(&state);
-  state.next_in = get_library_pointer(input);
-  state.avail_in = header->deflated_size;
-  state.next_out = get_library_pointer(column);
-  state.avail_out = column.size();
-  input = input.subspan(header->deflated_size);
-  return column.empty() ||
-         (isal_inflate_stateless(&state) == ISAL_DECOMP_OK && state.total_out == column.size());
+  column.resize(size);
+  const Bytes frame = std::exchange(input, input.subspan(frame_size)).first(frame_size);
+  return ZSTD_decompressDCtx(context, column.data(), size, frame.data(), frame.size()) == size;
 }
 
 }  // namespace
@@ -311,22 +300,24 @@ ByteBuffer compress_messages(Bytes blocks) {
     KESTREL_ASSERT(!message.empty(), "{} bytes are no whole block", blocks.size());
     encoder.add_message(message);
   }
-  const auto stream = std::make_unique_for_overwrite<isal_zstream>();
-  const auto level_buffer = std::make_unique_for_overwrite<std::byte[]>(ISAL_DEF_LVL1_DEFAULT);
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(),
+                                                                     ZSTD_freeCCtx};
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
   ByteBuffer output;
   for (std::size_t column = 0; column < kColumnCount; ++column) {
-    append_column(output, encoder.get_column(column), *stream,
-                  {level_buffer.get(), ISAL_DEF_LVL1_DEFAULT});
+    append_column(output, encoder.get_column(column), context.get());
   }
   return output;
 }
 
 Result<ByteBuffer> decompress_messages(Bytes compressed) {
-  const auto state = std::make_unique_for_overwrite<inflate_state>();
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{ZSTD_createDCtx(),
+                                                                     ZSTD_freeDCtx};
   std::array<ByteBuffer, kColumnCount> columns;
   for (std::size_t column = 0; column < kColumnCount; ++column) {
-    if (!consume_column(compressed, columns[column], *state)) {
-      return make_error("column {} cannot be inflated", column);
+    if (!consume_column(compressed, columns[column], context.get())) {
+      return make_error("column {} cannot be decompressed", column);
     }
   }
   if (auto blocks = Decoder{columns}.decode_messages()) {

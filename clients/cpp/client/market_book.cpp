@@ -4,7 +4,7 @@
 
 namespace kestrel {
 
-bool MarketBook::apply_message(Bytes message) {
+[[gnu::flatten]] bool MarketBook::apply_message(Bytes message) {
   bool is_applied = true;
   itch::visit_message(message, [&](const auto& fields) {
     is_applied = apply(fields);
@@ -15,13 +15,6 @@ bool MarketBook::apply_message(Bytes message) {
   return is_applied;
 }
 
-void MarketBook::prefetch_message(Bytes message) const {
-  // Every message about an order starts like this one.
-  if (message.size() >= sizeof(itch::OrderDelete)) {
-    orders_.prefetch(load_value<itch::OrderDelete>(message).order_reference);
-  }
-}
-
 const BookInstrument* MarketBook::find_instrument(std::string_view symbol) const {
   const std::optional<Symbol> padded_symbol = pad_text<Symbol>(symbol);
   const auto entry = padded_symbol ? locates_.find(*padded_symbol) : locates_.end();
@@ -30,7 +23,7 @@ const BookInstrument* MarketBook::find_instrument(std::string_view symbol) const
 
 std::vector<BookOrder> MarketBook::list_orders() const {
   std::vector<BookOrder> orders;
-  orders.reserve(orders_.size());
+  orders.reserve(orders_.get_size());
   visit_orders([&](const BookOrder& order) { orders.push_back(order); });
   std::ranges::sort(orders, {}, &BookOrder::id);
   return orders;
@@ -41,7 +34,7 @@ bool MarketBook::apply(const itch::SystemEvent& message) {
   return true;
 }
 
-bool MarketBook::apply(const itch::Directory& message) {
+[[gnu::noinline]] bool MarketBook::apply(const itch::Directory& message) {
   const std::uint16_t locate = message.header.locate;
   if (locate == 0) {
     return false;
@@ -102,7 +95,7 @@ bool MarketBook::apply(const itch::OrderCancel& message) {
 }
 
 bool MarketBook::apply(const itch::OrderDelete& message) {
-  BookOrder* const order = orders_.find(message.order_reference);
+  BookOrder* const order = orders_.find_order(message.order_reference);
   if (order != nullptr) {
     reduce_order(*order, order->quantity);
   }
@@ -110,7 +103,7 @@ bool MarketBook::apply(const itch::OrderDelete& message) {
 }
 
 bool MarketBook::apply(const itch::OrderReplace& message) {
-  BookOrder* const original = orders_.find(message.original_reference);
+  BookOrder* const original = orders_.find_order(message.original_reference);
   if (original == nullptr) {
     return false;
   }
@@ -132,7 +125,7 @@ bool MarketBook::apply(const itch::CrossTrade& message) {
   return is_listed;
 }
 
-bool MarketBook::apply(const itch::BrokenTrade& message) {
+[[gnu::noinline]] bool MarketBook::apply(const itch::BrokenTrade& message) {
   if (BookInstrument* const instrument = find_listed(message.header.locate)) {
     auto& trades = instrument->trades;
     const auto trade =
@@ -151,31 +144,33 @@ BookInstrument* MarketBook::find_listed(std::uint16_t locate) {
 
 bool MarketBook::can_add(const BookOrder& order) {
   return order.id != 0 && order.quantity > 0 && find_listed(order.locate) != nullptr &&
-         orders_.find(order.id) == nullptr;
+         orders_.find_order(order.id) == nullptr;
 }
 
 BookOrder* MarketBook::find_reducible(std::uint64_t order_reference, Quantity quantity) {
-  BookOrder* const order = orders_.find(order_reference);
+  BookOrder* const order = orders_.find_order(order_reference);
   return order != nullptr && quantity <= order->quantity ? order : nullptr;
 }
 
 void MarketBook::add_order(const BookOrder& order) {
-  orders_.insert(order);
-  change_level(order, order.quantity, 1);
+  orders_.insert_order(order);
+  if (keeps_levels_) {
+    change_level(order, order.quantity, 1);
+  }
 }
 
 void MarketBook::reduce_order(BookOrder& order, Quantity quantity) {
   order.quantity -= quantity;
-  change_level(order, -std::int64_t{quantity}, order.quantity == 0 ? -1 : 0);
+  if (keeps_levels_) {
+    change_level(order, -std::int64_t{quantity}, order.quantity == 0 ? -1 : 0);
+  }
   if (order.quantity == 0) {
-    orders_.erase(order.id);
+    orders_.erase_order(order);
   }
 }
 
-void MarketBook::change_level(const BookOrder& order, std::int64_t quantity, int order_count) {
-  if (!keeps_levels_) {
-    return;
-  }
+[[gnu::noinline]] void MarketBook::change_level(const BookOrder& order, std::int64_t quantity,
+                                                int order_count) {
   const auto change = [&](auto& levels) {
     const auto level = levels.try_emplace(order.price).first;
     level->second.quantity += quantity;

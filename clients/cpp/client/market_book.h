@@ -5,21 +5,10 @@
 #include <string_view>
 #include <vector>
 
-#include "core/money.h"
-#include "core/probing_table.h"
+#include "client/book_order_table.h"
 #include "wire/itch.h"
 
 namespace kestrel {
-
-struct BookOrder {
-  std::uint64_t id = 0;  // The order reference. At one price, the lower has priority.
-  Price price{};
-  Quantity quantity = 0;
-  std::uint16_t locate = 0;
-  bool is_buy = false;
-
-  bool operator==(const BookOrder&) const = default;
-};
 
 struct BookLevel {
   std::uint64_t quantity = 0;
@@ -57,7 +46,12 @@ class MarketBook {
   /// type.
   [[nodiscard]] bool apply_message(Bytes message);
   /// Starts loading what apply_message will need.
-  void prefetch_message(Bytes message) const;
+  void prefetch_message(Bytes message) const {
+    if (message.size() >= sizeof(itch::OrderDelete)) {  // Each message about an order starts so.
+      orders_.prefetch_order(
+          reinterpret_cast<const itch::OrderDelete*>(message.data())->order_reference);
+    }
+  }
   void clear() { *this = MarketBook{keeps_levels_}; }
 
   /// Returns null if the feed has not listed it. The result is valid until the next message.
@@ -65,12 +59,12 @@ class MarketBook {
   /// Indexed by locate, so it includes unlisted entries.
   [[nodiscard]] const std::vector<BookInstrument>& get_instruments() const { return instruments_; }
   [[nodiscard]] const BookOrder* find_order(std::uint64_t order_reference) const {
-    return orders_.find(order_reference);
+    return orders_.find_order(order_reference);
   }
-  void visit_orders(auto&& visitor) const { orders_.visit_entries(visitor); }
+  void visit_orders(auto&& visitor) const { orders_.visit_orders(visitor); }
   /// Returns them by ascending reference.
   [[nodiscard]] std::vector<BookOrder> list_orders() const;
-  [[nodiscard]] std::size_t get_order_count() const { return orders_.size(); }
+  [[nodiscard]] std::size_t get_order_count() const { return orders_.get_size(); }
   [[nodiscard]] const std::vector<itch::SystemCode>& get_system_codes() const {
     return system_codes_;
   }
@@ -101,11 +95,11 @@ class MarketBook {
   void add_trade(std::uint16_t locate, const auto& message, Price price);
 
   bool keeps_levels_;
-  ProbingTable<BookOrder> orders_;
+  BookOrderTable orders_;
   std::vector<BookInstrument> instruments_;
   std::map<Symbol, std::uint16_t> locates_;
   std::vector<itch::SystemCode> system_codes_;
-  std::uint64_t timestamp_ = 0;
+  itch::Timestamp timestamp_{};
 };
 
 }  // namespace kestrel

@@ -12,9 +12,9 @@ using testing::HasSubstr;
 FeedDigest make_digest(std::uint64_t first_number, std::uint64_t changed_number = 0) {
   FeedDigest digest;
   for (std::uint64_t number = first_number; number <= 3000; ++number) {
-    digest.add_message(number, to_bytes(itch::OrderExecuted{
-                                   .quantity = number == changed_number ? 2U : 1U,
-                                   .match_number = number}));
+    digest.add_message(number,
+                       to_bytes(itch::OrderExecuted{.quantity = number == changed_number ? 2U : 1U,
+                                                    .match_number = number}));
   }
   return digest;
 }

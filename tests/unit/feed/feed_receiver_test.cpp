@@ -123,6 +123,26 @@ TEST_F(FeedReceiverTest, RecoversFromAContradictionAndFromAPacketOfAFalseSession
   EXPECT_TRUE(receiver_.is_current(now_));
 }
 
+TEST(BookOrderTableTest, EqualsAMapWhileOldOrdersAreDisplaced) {
+  std::mt19937_64 random{1};
+  BookOrderTable table;
+  std::map<std::uint64_t, BookOrder> expected_orders;
+  for (std::uint32_t step = 1; step < 50'000; ++step) {
+    const std::uint64_t id = random() % 2 == 0 ? step : random() % step + (step % 2 << 20);
+    BookOrder* const order = table.find_order(id);
+    ASSERT_EQ(order != nullptr, expected_orders.contains(id)) << id;
+    if (order != nullptr) {
+      ASSERT_EQ(*order, expected_orders.extract(id).mapped());
+      table.erase_order(*order);
+    } else if (id != 0) {
+      table.insert_order(expected_orders[id] = {.id = id, .quantity = step});
+    }
+  }
+  std::map<std::uint64_t, BookOrder> orders;
+  table.visit_orders([&](const BookOrder& order) { orders[order.id] = order; });
+  EXPECT_TRUE(orders == expected_orders && table.get_size() == orders.size());
+}
+
 TEST(MarketBookTest, AggregatesLevelsAndRecordsTradesAtTheMakersPrice) {
   MarketBook book;
   const auto apply = [&](auto message) {
