@@ -1,6 +1,6 @@
 # K36: An election waits for both remaining disks
 
-Status: open
+Status: an inherent limit. A stall that all replicas share no longer causes an election ([disk stalls](../disk-stalls.md)).
 
 Found by: a model, from the project's records.
 

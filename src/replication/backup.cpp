@@ -200,6 +200,20 @@ void Backup::poll(Readiness readiness) {
   if (transfer_) {
     advance_transfer();
   }
+  measure_lag();
+}
+
+/// The time of a long command does not count, because it delays every replica alike.
+void Backup::measure_lag() {
+  const Duration elapsed = group_.active_time - std::exchange(lag_poll_time_, group_.active_time);
+  lag_sample_age_ += applier_.is_command_unfinished() ? Duration{} : elapsed;
+  const bool is_late = lag_sample_age_ > kLagTimeoutCount * group_.config.leader_timeout;
+  const bool is_applied = applier_.get_cursor().index >= lag_sample_index_;
+  is_lagging_ = is_late || (is_lagging_ && !is_applied);
+  if (is_applied) {
+    lag_sample_index_ = leader_commit_index_;
+    lag_sample_age_ = {};
+  }
 }
 
 bool Backup::check_caught_up() {

@@ -35,6 +35,13 @@ class Backup {
   [[nodiscard]] bool is_leader_unanswered() const { return is_leader_unanswered_; }
   /// Returns whether the state machine has ever reached the leader's commit index in this view.
   [[nodiscard]] bool check_caught_up();
+  /// Returns whether the state machine needs over kLagTimeoutCount leader timeouts for what the
+  /// leader has committed.
+  [[nodiscard]] bool is_lagging() const { return is_lagging_ || transfer_; }
+  /// Returns whether the log has every entry that the leader is known to have committed.
+  [[nodiscard]] bool has_current_log() const {
+    return history_id_ && get_matched_index() >= leader_commit_index_;
+  }
   /// Returns a lower bound, on this replica's clock, of when the leader sent its newest heartbeat.
   /// The leader's timestamp alone would lag by all that this clock has ever gained on the leader's.
   [[nodiscard]] LogTime get_leader_send_time() const {
@@ -42,6 +49,8 @@ class Backup {
   }
 
  private:
+  static constexpr int kLagTimeoutCount = 10;
+
   struct Transfer {
     LogPosition checkpoint;
     std::uint64_t size = 0;
@@ -66,6 +75,7 @@ class Backup {
   [[nodiscard]] bool check_history(const LogPosition& position);
   void append_chunk(Bytes message);
   void advance_transfer();
+  void measure_lag();
   void on_leader_time(LogTime send_time);
 
   GroupContext& group_;
@@ -76,6 +86,10 @@ class Backup {
   std::uint64_t verified_index_ = 0;  // The log was compared with the leader's through this index.
   std::uint64_t leader_commit_index_ = 0;
   std::uint64_t leader_quorum_index_ = 0;
+  std::uint64_t lag_sample_index_ = 0;  // The leader's commit index `lag_sample_age_` ago.
+  Duration lag_sample_age_{};
+  Duration lag_poll_time_ = group_.active_time;
+  bool is_lagging_ = false;
   bool has_caught_up_ = false;
   bool is_leader_unanswered_ = false;
   ReorderBuffer batches_;

@@ -10,15 +10,17 @@ namespace {
 
 /// A backup that has more than this to receive is catching up.
 constexpr std::uint64_t kMaxLiveBytes = 256 << 10;
-/// It gets the live traffic's rate plus one byte per this time (50 MB/s).
+/// It gets the live traffic's rate twice, plus one byte per this time (50 MB/s).
 constexpr Duration kCatchUpTimePerByte = 20ns;
-/// It also gets at most this much more in a round trip, which bounds the queue that it builds on a
-/// slower link. The second value applies while commits may be waiting for it.
+/// It gets at most this much more than the live traffic in a round trip, which bounds the queue
+/// that it builds on a slower link. The second value applies while commits may be waiting for it.
 constexpr std::int64_t kCatchUpBytesPerRoundTrip = 128 << 10;
 constexpr std::int64_t kUrgentBytesPerRoundTrip = 512 << 10;
 /// The most time that one poll converts to credit. Without a limit, long polls lengthen the next.
 constexpr Duration kMaxCreditTime = 1ms;
 constexpr std::int64_t kUrgentBytesPerPoll = 192 << 10;
+/// Credit that waited for a send interval or a file read is kept, up to this size of one burst.
+constexpr std::int64_t kMaxKeptCreditBytes = 256 << 10;
 /// Bounds one burst of retransmits.
 constexpr std::size_t kMaxRetransmitBytesPerAck = 256 << 10;
 constexpr Duration kMinProbeTimeout = 500us;
@@ -57,7 +59,8 @@ bool BackupSender::on_ack(const Ack& ack, Bytes gaps) {
   }
   const bool is_newest = ack.echoed_send_time > last_ack_.echoed_send_time;
   if (is_newest) {
-    round_trip_time_ += (group_.get_log_time() - ack.echoed_send_time - round_trip_time_) / 8;
+    last_round_trip_time_ = group_.get_log_time() - ack.echoed_send_time;
+    round_trip_time_ += (last_round_trip_time_ - round_trip_time_) / 8;
   }
   if (ack.echoed_send_time >= last_ack_.echoed_send_time) {
     last_ack_ = ack;
@@ -217,12 +220,17 @@ void BackupSender::add_catch_up_credit(bool is_urgent) {
   const auto live_credit =
       static_cast<std::int64_t>(end_offset - std::exchange(credited_offset_, end_offset));
   const std::int64_t cpu_credit =
-      is_urgent ? kUrgentBytesPerPoll : std::min(elapsed, kMaxCreditTime) / kCatchUpTimePerByte;
+      is_urgent ? kUrgentBytesPerPoll
+                : live_credit + std::min(elapsed, kMaxCreditTime) / kCatchUpTimePerByte;
   const std::int64_t bytes_per_round_trip =
       is_urgent ? kUrgentBytesPerRoundTrip : kCatchUpBytesPerRoundTrip;
-  const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time_ + 1ns);
-  // Unused credit would allow a burst, and debt must not outlast the catch-up.
-  credit_bytes_ = is_catching_up() ? std::min<std::int64_t>(credit_bytes_, 0) : 0;
+  // The average shows a growing queue too late.
+  const Duration round_trip_time = std::max(round_trip_time_, last_round_trip_time_);
+  const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time + 1ns);
+  // Credit that a full window left unused shows a slow link or backup, which a burst would harm.
+  // Debt must not outlast the catch-up.
+  credit_bytes_ =
+      is_catching_up() ? std::min(credit_bytes_, is_waiting_locally_ ? kMaxKeptCreditBytes : 0) : 0;
   credit_bytes_ += live_credit + std::min(cpu_credit, link_credit);
 }
 
@@ -232,7 +240,8 @@ bool BackupSender::send_new_data(Urgency urgency) {
   const auto can_send = [&] {
     return sent_number_ < last_number && !window_.is_full() && (!is_limited || credit_bytes_ > 0);
   };
-  if (!can_send()) {
+  is_waiting_locally_ = can_send();
+  if (!is_waiting_locally_) {
     return true;
   }
   if (!group_.is_link_ready(peer_index_, urgency)) {
@@ -241,7 +250,7 @@ bool BackupSender::send_new_data(Urgency urgency) {
   do {
     const SentDatagram sent = send_range({sent_number_, last_number}, iterator_);
     if (sent.size == 0) {
-      break;
+      return true;
     }
     if (window_.is_empty()) {
       reset_probe_timer();
@@ -250,6 +259,7 @@ bool BackupSender::send_new_data(Urgency urgency) {
     sent_number_ = sent.last_number;
     credit_bytes_ -= static_cast<std::int64_t>(sent.size);
   } while (can_send());
+  is_waiting_locally_ = false;
   return true;
 }
 

@@ -98,8 +98,10 @@ class BackupSender {
   SendWindow window_{kWindowBytes};
   std::int64_t credit_bytes_ = 0;
   std::uint64_t credited_offset_;
+  bool is_waiting_locally_ = false;  // The last send stopped for its interval or a file read.
 
   Duration round_trip_time_ = 1ms;
+  Duration last_round_trip_time_{};
   Duration probe_timeout_{};
   Duration probe_time_{};  // When to probe if the window is still not empty.
   Duration heartbeat_time_{};

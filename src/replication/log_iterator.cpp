@@ -45,13 +45,17 @@ Bytes LogIterator::finish_seek() {
 }
 
 Bytes LogIterator::read_from_file() {
-  if (!store_->disk_.is_complete(operation_)) {
+  if (block_ && !store_->disk_.is_complete(block_->operation)) {
     return {};
   }
   if (block_ && block_->truncation_count == store_->truncation_count_ &&
       block_->offset <= cursor_.offset) {
     const std::uint64_t skipped_size = cursor_.offset - block_->offset;
     if (block_->entries && skipped_size < block_->entries->size()) {
+      if (!next_block_ && mode_ == ReadMode::kBackground &&
+          block_->end.offset < store_->marker_.get_start_offset()) {
+        next_block_ = load_block(block_->end);
+      }
       return Bytes{*block_->entries}.subspan(skipped_size);
     }
     if (!block_->entries && skipped_size == 0) {
@@ -59,28 +63,36 @@ Bytes LogIterator::read_from_file() {
       return {};
     }
   }
-  load_block();
+  block_ = std::exchange(next_block_, nullptr);
+  if (!block_ || block_->offset != cursor_.offset) {
+    block_ = load_block(cursor_);
+  }
   return read_from_file();
 }
 
-void LogIterator::load_block() {
+LogIterator::BlockPointer LogIterator::load_block(const LogCursor& start) const {
   const auto& segments = store_->segments_;
-  const auto next = std::ranges::upper_bound(segments, cursor_.offset, {}, &LogCursor::offset);
-  block_ = std::make_shared<Block>(Block{cursor_.offset, store_->truncation_count_});
+  const auto next = std::ranges::upper_bound(segments, start.offset, {}, &LogCursor::offset);
+  auto block = std::make_shared<Block>(Block{start.offset, store_->truncation_count_});
   if (next == segments.begin()) {
-    block_->entries = make_error("log entry {} was trimmed", cursor_.index + 1);
-    return;
+    block->entries = make_error("log entry {} was trimmed", start.index + 1);
+    return block;
   }
-  const auto read_block = [&disk = store_->disk_, block = block_, segment = *std::prev(next),
-                           cursor = cursor_,
+  const auto read_block = [&disk = store_->disk_, block, segment = *std::prev(next), start,
                            end = next == segments.end() ? store_->synced_.offset : next->offset] {
-    block->entries = read_segment_block(disk, segment, cursor, end);
+    block->entries = read_segment_block(disk, segment, start, end);
+    block->end = start;
+    Bytes entries = block->entries ? Bytes{*block->entries} : Bytes{};
+    while (const auto entry = consume_entry(entries)) {
+      block->end.advance(*entry);
+    }
   };
   if (mode_ == ReadMode::kBlocking) {
     read_block();
   } else {
-    operation_ = store_->disk_.run_task(read_block, DiskQueue::kLogRead);
+    block->operation = store_->disk_.run_task(read_block, DiskQueue::kLogRead);
   }
+  return block;
 }
 
 }  // namespace kestrel::replication

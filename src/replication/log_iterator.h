@@ -36,11 +36,15 @@ class LogIterator {
   [[nodiscard]] std::optional<Error> take_error() { return std::exchange(error_, std::nullopt); }
 
  private:
+  /// Only the disk thread uses `entries` and `end` until `operation` is complete.
   struct Block {
     std::uint64_t offset = 0;
     std::uint64_t truncation_count = 0;
     Result<ByteBuffer> entries;
+    LogCursor end;
+    DiskOperation operation;
   };
+  using BlockPointer = std::shared_ptr<Block>;
 
   [[nodiscard]] Bytes read_at_cursor() {
     const std::uint64_t size = store_->tail_.offset - cursor_.offset;
@@ -52,14 +56,14 @@ class LogIterator {
   }
   [[nodiscard]] Bytes finish_seek();
   [[nodiscard]] Bytes read_from_file();
-  void load_block();
+  [[nodiscard]] BlockPointer load_block(const LogCursor& start) const;
 
   const LogStore* store_;
   ReadMode mode_;
   LogCursor cursor_;
   std::uint64_t target_index_ = 0;
-  std::shared_ptr<Block> block_;
-  DiskOperation operation_;  // Fills `block_`.
+  BlockPointer block_;
+  BlockPointer next_block_;  // Is read while `block_` is consumed.
   std::optional<Error> error_;
 };
 

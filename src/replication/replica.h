@@ -81,7 +81,7 @@ class Replica {
   /// Requires is_leader(). Returns the send time of the newest heartbeat that a backup answered.
   [[nodiscard]] LogTime get_confirmed_time() const { return leader_->get_confirmed_time(); }
   /// True for a serving backup that has a message which its leader sent less than `leader_timeout`
-  /// ago. This process's own pauses count.
+  /// ago, and does not lag. This process's own pauses count.
   [[nodiscard]] bool has_recent_leader_contact(ClockReading now) const;
   /// True for the leader, and for a voting backup that has caught up with it in this view.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
@@ -183,6 +183,7 @@ class Replica {
   std::optional<Error> startup_error_;  // Of a write, which is repeated.
   MonotonicTime timer_time_;            // When run_timers is due.
   std::optional<Duration> apply_pause_time_;
+  std::uint64_t polled_offset_ = 0;  // The log's end at the last apply_entries.
   bool needs_poll_ = false;
   bool has_deferred_work_ = false;
   bool has_new_proposals_ = false;

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "core/ids.h"
-#include "core/serialization.h"
+#include "sequencer/account_map.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
@@ -20,9 +18,11 @@ class ClientTokens {
   /// Records the grant of an AcquireRequest, by which sessions renewed before 0.4.0.
   void on_grant(GatewayId gateway_id, const AcquireRequest& request);
 
-  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  void save_state(CheckpointWriter& checkpoint) const;
-  void load_state(Bytes& checkpoint);
+  [[nodiscard]] bool is_empty() const { return entries_.is_empty(); }
+  void save_state(CheckpointWriter& checkpoint) const {
+    entries_.save_entries(checkpoint, kStoredSize);
+  }
+  void load_state(Bytes& checkpoint) { entries_.load_entries(checkpoint, kStoredSize); }
 
  private:
   struct Entry {
@@ -31,7 +31,9 @@ class ClientTokens {
     GatewayId gateway_id = kNoGateway;  // Of the newest login.
   };
 
-  std::map<AccountId, Entry> entries_;
+  static constexpr std::size_t kStoredSize = offsetof(Entry, gateway_id) + sizeof(GatewayId);
+
+  AccountMap<Entry> entries_;
 };
 
 }  // namespace kestrel

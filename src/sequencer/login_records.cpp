@@ -3,11 +3,11 @@
 namespace kestrel {
 
 RequestStatus LoginRecords::check_login(const ConditionalLoginRequest& request) const {
-  const auto entry = records_.find(request.account_id);
-  if (entry == records_.end()) {
+  const Record* const record = records_.find_value(request.account_id);
+  if (record == nullptr) {
     return RequestStatus::kOk;
   }
-  const Record& last = entry->second;
+  const Record& last = *record;
   const bool is_same_client = last.run == request.run;
   if (is_same_client && request.run != 0 && last.number > request.number) {
     return RequestStatus::kStaleEpoch;
@@ -28,8 +28,8 @@ void LoginRecords::add_login(const ConditionalLoginRequest& request, Sequence se
 }
 
 LoginOrdinal LoginRecords::get_last_ordinal(AccountId account_id) const {
-  const auto entry = records_.find(account_id);
-  return entry == records_.end() ? LoginOrdinal{} : entry->second.ordinal;
+  const Record* const record = records_.find_value(account_id);
+  return record == nullptr ? LoginOrdinal{} : record->ordinal;
 }
 
 }  // namespace kestrel

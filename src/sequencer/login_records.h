@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-
-#include "core/serialization.h"
+#include "sequencer/account_map.h"
 #include "wire/login_messages.h"
 
 namespace kestrel {
@@ -20,9 +18,9 @@ class LoginRecords {
   /// Returns 0 if no login has taken the account.
   [[nodiscard]] LoginOrdinal get_last_ordinal(AccountId account_id) const;
 
-  [[nodiscard]] bool is_empty() const { return records_.empty(); }
-  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, records_); }
-  void load_state(Bytes& checkpoint) { load_field(checkpoint, records_); }
+  [[nodiscard]] bool is_empty() const { return records_.is_empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { records_.save_entries(checkpoint); }
+  void load_state(Bytes& checkpoint) { records_.load_entries(checkpoint); }
 
  private:
   struct Record {
@@ -32,7 +30,7 @@ class LoginRecords {
     std::uint64_t number = 0;
   };
 
-  std::map<AccountId, Record> records_;
+  AccountMap<Record> records_;
 };
 
 }  // namespace kestrel

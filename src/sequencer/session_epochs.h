@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-
-#include "core/serialization.h"
+#include "sequencer/account_map.h"
 #include "stream/account_ledger.h"
 
 namespace kestrel {
@@ -13,22 +11,24 @@ class SessionEpochs {
  public:
   void set_epoch(AccountId account_id, Epoch epoch) { epochs_[account_id] = epoch; }
   /// The newest session has no epoch, because it began during a kill.
-  void erase_epoch(AccountId account_id) { epochs_.erase(account_id); }
+  void erase_epoch(AccountId account_id) { epochs_.erase_value(account_id); }
 
-  [[nodiscard]] bool has_epoch(AccountId account_id) const { return epochs_.contains(account_id); }
+  [[nodiscard]] bool has_epoch(AccountId account_id) const {
+    return epochs_.find_value(account_id) != nullptr;
+  }
 
   /// Returns true if the account has had `epoch`, and no other session since.
   [[nodiscard]] bool is_newest_session(const AccountLedger& ledger, Epoch epoch) const {
-    const auto entry = epochs_.find(ledger.account_id);
-    return entry != epochs_.end() && entry->second <= epoch && epoch <= ledger.epoch;
+    const Epoch* const first_epoch = epochs_.find_value(ledger.account_id);
+    return first_epoch != nullptr && *first_epoch <= epoch && epoch <= ledger.epoch;
   }
 
-  [[nodiscard]] bool is_empty() const { return epochs_.empty(); }
-  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, epochs_); }
-  void load_state(Bytes& checkpoint) { load_field(checkpoint, epochs_); }
+  [[nodiscard]] bool is_empty() const { return epochs_.is_empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { epochs_.save_entries(checkpoint); }
+  void load_state(Bytes& checkpoint) { epochs_.load_entries(checkpoint); }
 
  private:
-  std::map<AccountId, Epoch> epochs_;
+  AccountMap<Epoch> epochs_;
 };
 
 }  // namespace kestrel

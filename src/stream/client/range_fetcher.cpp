@@ -43,6 +43,7 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
       handler_{std::move(handler)},
       accounts_{accounts},
       is_service_{context.node_id.role == Role::kAccountService},
+      is_gateway_{context.node_id.role == Role::kGateway},
       request_size_{accounts.selects_all() ? compute_request_size(context) : kMaxRetransmitCount},
       delivered_sequence_{after},
       last_sequence_{after},
@@ -53,8 +54,7 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
               is_service_ ? request_size_ * sizeof(StreamEvent)
                           : CongestionWindow::kDefaultGrowthBytes},
       // A gateway's orders wait for its repair, and its early retries do not indicate congestion.
-      reduction_time_{context.node_id.role == Role::kGateway ? MonotonicTime::max()
-                                                             : MonotonicTime::min()},
+      reduction_time_{is_gateway_ ? MonotonicTime::max() : MonotonicTime::min()},
       request_count_{
           context.metrics.add_counter("stream_repair_requests_total", "Retransmit requests sent")},
       retry_count_{context.metrics.add_counter("stream_repair_retries_total",
@@ -195,6 +195,7 @@ void RangeFetcher::update_replica_state(ReplicaState& state, const RangeHeader& 
   const bool is_lagging = header.last_sequence + window_count < last_sequence_ &&
                           header.last_sequence < header.range.last + window_count;
   state.newest_reply = std::max(state.newest_reply, {header.request_time, header.range.last});
+  state.reply_time = now;
   state.silence_end = {};
   state.lag_end = is_lagging ? now + kAvoidanceDuration : MonotonicTime{};
 }
@@ -222,15 +223,28 @@ void RangeFetcher::on_refusal(NodeId replica, const RangeHeader& header, Monoton
   }
 }
 
-/// While an account service has a backlog, a short stall of the replica, its disk or the link would
-/// repeat every request in flight and reduce the window. It therefore retries before kMaxTimeout
-/// only if a later reply indicates a loss, as in TCP's RACK.
+/// A short stall of the replica, its disk or the link would repeat every request in flight, and so
+/// lengthen the queue that they wait in. A retry before kMaxTimeout therefore needs a later reply
+/// that indicates a loss, as in TCP's RACK. That holds for a service with a backlog, and for
+/// gateways, which all get the same gap at once. A gateway probes with one request's worth of
+/// sequences, and repeats the rest once another replica has answered.
 bool RangeFetcher::is_request_due(const Gap& gap, Sequence last, MonotonicTime now) const {
   if (now < gap.deadline) {
     return false;
   }
-  return !has_service_backlog() || gap.attempt_count == 0 || gap.was_refused ||
-         has_later_reply(gap, last) || now - gap.request_time >= RetryTimer::kMaxTimeout;
+  if (gap.attempt_count == 0 || gap.was_refused || has_later_reply(gap, last) ||
+      now - gap.request_time >= RetryTimer::kMaxTimeout) {
+    return true;
+  }
+  if (!is_gateway_) {
+    return !has_service_backlog();
+  }
+  const ReplicaState& replica = replicas_[gap.replica_index];
+  const bool is_working = now - replica.reply_time < timer_.get_timeout();
+  const bool is_overtaken = std::ranges::any_of(replicas_, [&](const ReplicaState& other) {
+    return other.newest_reply.first > gap.request_time;
+  });
+  return last - delivered_sequence_ <= request_size_ || (is_overtaken && !is_working);
 }
 
 /// An account service with a backlog uses both backups, because one path may carry less than the

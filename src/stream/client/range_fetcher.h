@@ -86,6 +86,7 @@ class RangeFetcher {
   struct ReplicaState {
     /// The maximum of request time and last sequence over its replies with events.
     std::pair<MonotonicTime, Sequence> newest_reply;
+    MonotonicTime reply_time;  // When the last of those arrived.
     // A service with a backlog avoids the replica until these times.
     MonotonicTime silence_end;
     MonotonicTime lag_end;
@@ -118,6 +119,7 @@ class RangeFetcher {
   EventHandler handler_;
   AccountFilter accounts_;
   bool is_service_;
+  bool is_gateway_;
   std::uint64_t request_size_;  // In sequences.
   Sequence delivered_sequence_;
   Sequence last_sequence_;

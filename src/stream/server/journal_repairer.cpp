@@ -5,13 +5,10 @@
 #include <algorithm>
 #include <bit>
 
-#include "stream/trading_day.h"
-
 namespace kestrel {
 namespace {
 
 // The scrub reads 1.3 million events a second: a trading day in six hours.
-constexpr std::size_t kScrubBlockCount = 256;
 constexpr Duration kScrubInterval = 50ms;
 constexpr Duration kRetryDelay = 1s;
 /// A repair that stalls this long lets the other files go first.
@@ -23,6 +20,7 @@ JournalRepairer::JournalRepairer(const NodeContext& context, Disk& disk, TradeSt
     : disk_{disk},
       store_{store},
       catalog_{store.get_catalog()},
+      copier_{context, disk, catalog_},
       builder_{context, disk, DiskQueue::kBulk, catalog_},
       read_error_count_{context.metrics.add_counter("trade_journal_read_errors_total",
                                                     "Reads of a damaged or lost journal file")},
@@ -109,12 +107,14 @@ void JournalRepairer::rebuild_file(Sequence sequence) {
   }
 }
 
-void JournalRepairer::on_poll(MonotonicTime now) {
+void JournalRepairer::on_poll(MonotonicTime now, bool is_log_current) {
   complete_verifications();
-  if (repair_range_) {
+  if (copier_.is_active()) {
+    run_copy(now, is_log_current);
+  } else if (repair_range_) {
     run_repair(now);
   } else if (now >= retry_time_) {
-    start_repair();
+    start_repair(now);
   }
   if (!scrub_time_) {
     scrub_time_ = now + kScrubDelay;
@@ -130,17 +130,36 @@ MonotonicTime JournalRepairer::get_next_deadline(MonotonicTime now) const {
 }
 
 /// The live file's builder must have left a file before this builder enters it.
-void JournalRepairer::start_repair() {
+void JournalRepairer::start_repair(MonotonicTime now) {
   if (catalog_.get_missing_end() == Sequence{} || store_.is_changing_file()) {
     return;
   }
   repair_range_ = catalog_.find_missing_file(repair_cursor_);
   repair_cursor_ = repair_range_ ? repair_range_->after : kMaxSequence;
   if (repair_range_) {
-    is_closing_ = false;
-    builder_.start_file(repair_range_->last);
-    builder_.set_fill_target(repair_range_->last);
+    copier_.start_copy(*repair_range_, now);
   }
+}
+
+void JournalRepairer::start_builder() {
+  is_closing_ = false;
+  builder_.start_file(repair_range_->last);
+  builder_.set_fill_target(repair_range_->last);
+}
+
+void JournalRepairer::run_copy(MonotonicTime now, bool is_log_current) {
+  const std::optional<bool> is_copied = copier_.poll(now, is_log_current);
+  if (is_copied == true) {
+    complete_repair();
+  } else if (is_copied == false) {
+    start_builder();
+  }
+}
+
+void JournalRepairer::complete_repair() {
+  catalog_.remove_missing_files(catalog_.get_layout().get_file_range(repair_range_->last));
+  repair_range_.reset();
+  repair_count_.add();
 }
 
 void JournalRepairer::run_repair(MonotonicTime now) {
@@ -159,9 +178,7 @@ void JournalRepairer::run_repair(MonotonicTime now) {
   } else if (!std::exchange(is_closing_, true)) {
     builder_.close_file();
   } else {
-    catalog_.remove_missing_files(catalog_.get_layout().get_file_range(repair_range_->last));
-    repair_range_.reset();
-    repair_count_.add();
+    complete_repair();
   }
 }
 
@@ -169,12 +186,12 @@ void JournalRepairer::run_scrub(MonotonicTime now) {
   scrub_time_ = now + kScrubInterval;
   if (!scrub_) {
     start_scrub();
-  } else if (scrub_->is_damaged || scrub_->unread_range.is_empty()) {
+  } else if (scrub_->is_complete()) {
     complete_scrub(now);
     return;
   }
   const auto run_step = [scrub = scrub_, &disk = disk_, layout = catalog_.get_layout()] {
-    scrub->run_step(disk, layout);
+    scrub->run_step(disk, layout.format_name(scrub->file_range.last, scrub->kind));
   };
   scrub_operation_ = disk_.run_task(run_step, DiskQueue::kRead);
 }
@@ -189,7 +206,7 @@ void JournalRepairer::start_scrub() {
   };
   auto file = find_file(verified_sequence);
   file = file ? file : find_file(scrubbed_sequence);
-  scrub_ = std::make_shared<Scrub>(file.value_or(live_range));
+  scrub_ = std::make_shared<JournalScrub>(file.value_or(live_range));
   scrub_->kind = file ? JournalFileKind::kClosed : JournalFileKind::kOpen;
   scrub_->lost_ranges = catalog_.get_lost_ranges();
   // The live file's incomplete block is in the tail file.
@@ -202,7 +219,7 @@ void JournalRepairer::start_scrub() {
 }
 
 void JournalRepairer::complete_scrub(MonotonicTime now) {
-  const std::shared_ptr<Scrub> scrub = std::move(scrub_);
+  const std::shared_ptr<JournalScrub> scrub = std::move(scrub_);
   auto [trimmed_sequence, verified_sequence, scrubbed_sequence] = catalog_.get_progress();
   const SequenceRange range = scrub->file_range;
   const bool is_closed = scrub->kind == JournalFileKind::kClosed;
@@ -224,36 +241,6 @@ void JournalRepairer::complete_scrub(MonotonicTime now) {
   }
   catalog_.set_scrub_progress(
       is_closed ? std::max(verified_sequence, range.last) : verified_sequence, scrubbed_sequence);
-}
-
-void JournalRepairer::Scrub::run_step(DiskReader& disk, JournalLayout layout) {
-  if (!file && !unread_range.is_empty()) {
-    if (const auto handle = disk.open_file(layout.format_name(file_range.last, kind))) {
-      file.emplace(*handle, file_range);
-    }
-    is_damaged = !file || !file->has_intact_header() ||
-                 (kind == JournalFileKind::kClosed && !file->has_intact_trailer());
-  }
-  std::vector<StreamEvent> events;
-  for (std::size_t count = 0; count < kScrubBlockCount && !is_damaged && !unread_range.is_empty();
-       ++count) {
-    is_damaged = !file->read_events(unread_range.after + 1, unread_range.get_count(), events);
-    if (!is_damaged) {
-      for (const StreamEvent& event : events) {
-        if (is_day_start(event)) {
-          day_starts.push_back(event.sequence);
-        }
-      }
-      unread_range.after = unread_range.after + events.size();
-    } else if (const auto hole = lost_ranges.find_range(unread_range.after + 1)) {
-      is_damaged = false;
-      has_hole = true;
-      unread_range.after = hole->last;
-    }
-  }
-  if (is_damaged || unread_range.is_empty()) {
-    file.reset();
-  }
 }
 
 }  // namespace kestrel

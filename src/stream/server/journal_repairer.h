@@ -6,11 +6,14 @@
 #include <set>
 #include <vector>
 
+#include "stream/server/journal_copier.h"
+#include "stream/server/journal_scrub.h"
 #include "stream/server/trade_store.h"
 
 namespace kestrel {
 
-/// Scrubs the trade journal, and builds its missing and damaged files, the newest first.
+/// Scrubs the trade journal, and builds its missing and damaged files, the newest first: as
+/// copies of a peer's files, or else from single events.
 class JournalRepairer {
  public:
   /// Precedes each pass over the journal.
@@ -23,25 +26,15 @@ class JournalRepairer {
   /// Likewise, even if that file has been rebuilt in this pass of the scrub.
   void on_repair_request(Sequence sequence);
   void on_reply(const Datagram& datagram, MonotonicTime now) { builder_.on_reply(datagram, now); }
-  void on_poll(MonotonicTime now);
+  void on_copy_reply(const Datagram& datagram, MonotonicTime now) {
+    copier_.on_reply(datagram, now);
+  }
+  /// `is_log_current` is false while the replicated log needs the link and the CPU to catch up.
+  void on_poll(MonotonicTime now, bool is_log_current);
 
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
 
  private:
-  /// The verification of one file, which a disk thread advances in steps.
-  struct Scrub {
-    SequenceRange file_range;
-    SequenceRange unread_range;
-    JournalFileKind kind{};
-    LostRanges lost_ranges;
-    std::optional<JournalFile> file;
-    bool is_damaged = false;
-    bool has_hole = false;  // In `lost_ranges`, which is no damage.
-    std::vector<Sequence> day_starts;
-
-    void run_step(DiskReader& disk, JournalLayout layout);
-  };
-
   struct Verification {
     Sequence sequence{};
     std::shared_ptr<bool> is_readable;
@@ -55,7 +48,10 @@ class JournalRepairer {
   /// Asks the peers again for a known hole in the file of `range`, in ever fewer passes.
   void on_hole(SequenceRange range);
   void rebuild_file(Sequence sequence);
-  void start_repair();
+  void start_repair(MonotonicTime now);
+  void start_builder();
+  void run_copy(MonotonicTime now, bool is_log_current);
+  void complete_repair();
   void run_repair(MonotonicTime now);
   void run_scrub(MonotonicTime now);
   void start_scrub();
@@ -64,6 +60,7 @@ class JournalRepairer {
   Disk& disk_;
   TradeStore& store_;
   JournalCatalog& catalog_;
+  JournalCopier copier_;
   JournalBuilder builder_;
   std::optional<SequenceRange> repair_range_;
   bool is_closing_ = false;
@@ -72,7 +69,7 @@ class JournalRepairer {
   std::set<Sequence> repaired_files_;      // In this pass, by the sequence before their first.
   std::map<Sequence, Verification> verifications_;      // By the same key.
   std::map<Sequence, std::uint32_t> hole_pass_counts_;  // Likewise.
-  std::shared_ptr<Scrub> scrub_;
+  std::shared_ptr<JournalScrub> scrub_;
   DiskOperation scrub_operation_;
   std::optional<MonotonicTime> scrub_time_;  // Unset before the first poll.
   Metric& read_error_count_;

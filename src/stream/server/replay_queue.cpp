@@ -25,11 +25,16 @@ void ReplayQueue::add_request(ReplayPriority priority, Request request) {
 void ReplayQueue::serve_requests(Sequence last_sequence, MonotonicTime now) {
   const std::size_t event_count = last_sequence - std::exchange(credited_sequence_, last_sequence);
   bulk_credit_ = std::min(bulk_credit_ + kBulkCreditPerEvent * event_count, kMaxBulkCredit);
+  const std::size_t repair_credit =
+      std::min<std::size_t>((now - std::exchange(poll_time_, now).value_or(now)) / kTimePerCostUnit,
+                            kMaxRepairCostPerPoll);
   std::size_t total_cost = 0;
   for (Queue& queue : queues_) {
     const std::size_t credit = &queue == &queues_.back() ? bulk_credit_ : 0;
     // Each priority may always send one reply, so a login storm cannot stall an account service.
-    const std::size_t max_cost = kMaxCostPerPoll - std::min(total_cost, kMaxCostPerPoll - 1);
+    const std::size_t max_cost = &queue == &queues_.front()
+                                     ? std::max(kMaxCostPerPoll, repair_credit)
+                                     : kMaxCostPerPoll - std::min(total_cost, kMaxCostPerPoll - 1);
     const std::size_t cost = serve_queue(queue, std::max(max_cost, credit), last_sequence, now);
     bulk_credit_ -= std::min(cost, credit);
     total_cost += cost;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 
 #include "core/metrics.h"
 #include "core/node_id.h"
@@ -25,6 +26,9 @@ class ReplayQueue {
  public:
   static constexpr std::size_t kCostPerRequest = 64;
   static constexpr std::size_t kMaxCostPerPoll = 2048;
+  /// A poll may also spend on gap repairs as long as has passed since the last, up to this cost.
+  /// Otherwise a replica that shares its CPU would drop them.
+  static constexpr std::size_t kMaxRepairCostPerPoll = 16'384;
   /// Each committed event adds this much to what bulk requests may cost in later polls, up to the
   /// maximum. Otherwise long polls would starve the requesters that follow the whole stream.
   static constexpr std::size_t kBulkCreditPerEvent = 4;
@@ -66,6 +70,7 @@ class ReplayQueue {
   std::array<Queue, 3> queues_;  // By priority.
   Sequence credited_sequence_{};
   std::size_t bulk_credit_ = 0;
+  std::optional<MonotonicTime> poll_time_;
   Metric& served_count_;
   Metric& dropped_count_;
 };

@@ -16,6 +16,10 @@ constexpr std::size_t kMaxBacklogCountPerPoll = 4096;
 // Current subscribers get nothing new while a new leader repeats events, so one that is further
 // behind than this repairs its gap by itself.
 constexpr std::uint64_t kMaxRepeatedEventCount = 1 << 16;
+// After a longer interruption, the subscribers have fetched the events from the backups.
+constexpr std::uint64_t kMaxResumedEventCount = 1 << 18;
+// A leader publishes a round trip after its backups apply. This is 7 ms at the opening rate.
+constexpr std::uint64_t kMaxUnpublishedCount = 1 << 13;
 
 }  // namespace
 
@@ -50,14 +54,19 @@ void StreamPublisher::on_status_request(NodeId source, const StatusRequest& requ
   }
 }
 
-void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
+void StreamPublisher::on_poll(MonotonicTime now, bool is_leader, std::uint64_t view) {
   const Sequence last = store_.get_last_sequence();
   const std::size_t max_count =
       last - std::min(std::exchange(polled_sequence_, last), last) + kMaxBacklogCountPerPoll;
   poll_time_ = now;
   has_deferred_work_ = false;
   push_to_services(max_count);
-  if (std::exchange(is_leader_, is_leader) != is_leader && is_leader) {
+  if (view == 0 && !is_leader) {
+    inherited_sequence_ = last;
+  }
+  // In one view nobody else publishes, so a leader that a stall left unconfirmed continues.
+  if (std::exchange(is_leader_, is_leader) != is_leader && is_leader &&
+      (std::exchange(view_, view) != view || sent_sequence_ + kMaxResumedEventCount < last)) {
     ask_subscribers(now);
   }
   if (!is_leader ||
@@ -65,6 +74,11 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
     return;
   }
   const Sequence memory_start = store_.get_recent_range().after;
+  if (!awaited_subscribers_.empty()) [[unlikely]] {
+    const std::uint64_t count = last - std::min(last, inherited_sequence_) + kMaxUnpublishedCount;
+    sent_sequence_ = std::min(
+        sent_sequence_, last - std::min({count, kMaxRepeatedEventCount, last - memory_start}));
+  }
   if (answer_deadline_ || sent_sequence_ < memory_start) [[unlikely]] {
     restart_stream(std::max(sent_sequence_, memory_start));
   }
@@ -84,7 +98,7 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
 
 void StreamPublisher::send_backlog() {
   if (store_.get_last_sequence() - polled_sequence_ >= store_.get_capacity() / 2) {
-    on_poll(poll_time_, is_leader_);
+    on_poll(poll_time_, is_leader_, view_.value_or(0));
   }
 }
 

@@ -14,6 +14,7 @@ namespace kestrel {
 ///
 /// A new leader first asks the subscribers what they have, and publishes from the lowest recent
 /// answer: one copy of what its predecessor did not send costs less than a repair for each gateway.
+/// For the same reason it repeats the last few milliseconds if an answer is late.
 class StreamPublisher {
  public:
   /// How long a new leader waits for the subscribers' answers.
@@ -23,7 +24,8 @@ class StreamPublisher {
                   const SubscriberTable& subscribers);
 
   void on_status_request(NodeId source, const StatusRequest& request);
-  void on_poll(MonotonicTime now, bool is_leader);
+  /// `view` is the one that this replica leads, also while no backup confirms that; otherwise 0.
+  void on_poll(MonotonicTime now, bool is_leader, std::uint64_t view);
   /// Repeats the last poll, if the unsent events fill half of the store's memory.
   void send_backlog();
 
@@ -59,6 +61,8 @@ class StreamPublisher {
   std::size_t mold_capacity_;
   std::size_t partition_capacity_;
   bool is_leader_ = false;
+  std::optional<std::uint64_t> view_;  // In which it has started publishing.
+  Sequence inherited_sequence_{};      // The stream's end before this replica led.
   bool has_deferred_work_ = false;
   std::set<NodeId> awaited_subscribers_;
   std::optional<MonotonicTime> answer_deadline_;  // Set until a new leader starts publishing.

@@ -11,6 +11,7 @@ StreamServer::StreamServer(const NodeContext& context, Disk& disk)
       store_{context, disk},
       quorum_{context, store_},
       reads_{context.metrics, disk, store_.get_catalog()},
+      copy_server_{context, disk, store_.get_catalog(), reads_},
       repairer_{context, disk, store_},
       subscribers_{context.config},
       publisher_{context, store_, subscribers_},
@@ -54,7 +55,14 @@ void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
       malformed_count_.add(barrier_server_.on_reply(datagram) ? 0 : 1);
       break;
     default:
-      replay_server_.on_request(datagram, now);
+      if (datagram.kind == kJournalCopyRequestKind) {
+        const bool is_leader = role_ == StreamRole::kLeader;
+        malformed_count_.add(copy_server_.on_request(datagram, now, is_leader) ? 0 : 1);
+      } else if (datagram.kind == kJournalCopyReplyKind) {
+        repairer_.on_copy_reply(datagram, now);
+      } else {
+        replay_server_.on_request(datagram, now);
+      }
   }
 }
 
@@ -65,12 +73,12 @@ void StreamServer::on_poll(MonotonicTime now, StreamRole role, const LogProgress
   role_ = role;
   poll_time_ = now;
   subscribers_.on_poll(now);
-  publisher_.on_poll(now, role == StreamRole::kLeader);
+  publisher_.on_poll(now, role == StreamRole::kLeader, progress.leader.view);
   barrier_server_.on_poll(role == StreamRole::kLeader, progress, state_);
   replay_server_.on_poll(now);
   store_.on_poll(now);
   quorum_.on_poll(now);
-  repairer_.on_poll(now);
+  repairer_.on_poll(now, role != StreamRole::kNone);
   reads_.on_poll(now);
 }
 

@@ -78,6 +78,7 @@ class StreamServer {
   TradeStore store_;
   JournalQuorum quorum_;
   JournalReadQueue reads_;
+  JournalCopyServer copy_server_;
   JournalRepairer repairer_;
   SubscriberTable subscribers_;
   StreamPublisher publisher_;

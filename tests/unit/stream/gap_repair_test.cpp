@@ -83,6 +83,20 @@ TEST_P(GapRepairTest, ClosesGapInOneRoundTripAndAdaptsItsTimeout) {
   }
 }
 
+/// Each retry would lengthen the queue in which the other gateways' requests wait.
+TEST_P(GapRepairTest, SlowReplicasGetFewRetries) {
+  get_extra_delay_ = [](const Packet& packet) {
+    return packet.kind == MessageKind::kRetransmitRequest ? 20ms : 0ms;
+  };
+  drop_packets(MessageKind::kStream, kGatewayNode);
+  commit_trades(kAccount, is_partitioned() ? 60'000 : 15'000);
+  run_for(2ms);
+  should_drop_ = {};
+  ASSERT_TRUE(run_until_current());
+  EXPECT_LT(get_metric(kGatewayNode, "stream_repair_retries_total"), 40) << "of 30 requests";
+  expect_exact_ledgers();
+}
+
 TEST_P(GapRepairTest, AvoidsDeadBackupAfterOneTimeout) {
   servers_[1].reset();
   EXPECT_GT(measure_repair(), 2 * latency_);

@@ -51,6 +51,32 @@ TEST_P(PublisherTest, NewLeaderDoesNotDelayTheStreamForASubscriberThatIsFarBehin
                         10 * latency_));
 }
 
+TEST_P(PublisherTest, LeaderThatIsConfirmedAgainContinuesWithoutAGap) {
+  log_progress_.leader.view = 1;
+  leader_index_ = kReplicaCount;
+  run_tick();
+  leader_index_ = 0;
+  run_for(10ms);
+  leader_index_ = kReplicaCount;
+  commit_trades(kAccount, 100'000);
+  run_tick();
+  leader_index_ = 0;
+  ASSERT_TRUE(run_until_current());
+  EXPECT_EQ(count_repair_requests(kGatewayNode), 0);
+  expect_exact_ledgers();
+}
+
+TEST_P(PublisherTest, NewLeaderRepeatsTheNewestEventsForASubscriberThatAnswersLate) {
+  servers_[0].reset();
+  commit_trades(kAccount, 5'000);
+  run_tick();
+  drop_packets(MessageKind::kStatusRequest, make_sequencer_node(1));
+  leader_index_ = 1;
+  ASSERT_TRUE(run_until_current());
+  EXPECT_EQ(count_repair_requests(kGatewayNode), 0);
+  expect_exact_ledgers();
+}
+
 TEST_P(PublisherTest, UnconfirmedLeaderLetsTheStreamFallSilent) {
   leader_index_ = kReplicaCount;
   run_for(config_.stream.silence_timeout + 1ms);

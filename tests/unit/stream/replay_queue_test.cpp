@@ -39,6 +39,16 @@ TEST_F(ReplayQueueTest, ServesGapRepairFirstAndLimitsWorkPerPollWithoutStarvatio
   EXPECT_EQ(serve_requests(), (std::vector{5, 3}));
 }
 
+TEST_F(ReplayQueueTest, GapRepairPerPollGrowsWithTheTimeBetweenPolls) {
+  serve_requests();
+  for (std::uint16_t index = 0; index < 20; ++index) {
+    add_request(ReplayPriority::kGapRepair, index, ReplayQueue::kMaxCostPerPoll);
+  }
+  EXPECT_EQ(serve_requests(10us).size(), 1);
+  EXPECT_EQ(serve_requests(500us).size(), 4);
+  EXPECT_EQ(serve_requests(10ms).size(), 8);
+}
+
 TEST_F(ReplayQueueTest, BulkWorkPerPollGrowsWithTheCommittedEvents) {
   for (std::uint16_t index = 0; index < 10; ++index) {
     add_request(ReplayPriority::kBulk, index, ReplayQueue::kMaxCostPerPoll);

@@ -210,6 +210,7 @@ TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue)
   const Sequence checkpoint_sequence = get_last_sequence();
   EXPECT_FALSE(servers_[kReplicaIndex]->release_checkpoint(checkpoint_sequence));
   EXPECT_TRUE(servers_[kReplicaIndex]->is_backfilling());
+  drop_packets(kJournalCopyReplyKind, kReplicaNode);  // Copies would end before the checkpoint.
   loss_rate_ = 0.05;
   ASSERT_TRUE(run_until([&] {
     commit_trades(kOtherAccount, 20);
