@@ -9,7 +9,7 @@ namespace kestrel::admin {
 namespace {
 
 constexpr Duration kFollowTimeout = 1s;
-constexpr std::size_t kMaxAccountQueryCount = 64;  // For one page.
+constexpr std::size_t kMaxAccountQueryCount = 16;  // For one page.
 
 /// With `follow`, defers the call for up to kFollowTimeout until there is an event above `after`.
 ApiResult<Sequence> wait_for_events(Call& call, Sequence after) {

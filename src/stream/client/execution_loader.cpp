@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "stream/client/range_fetcher.h"
+#include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
@@ -200,6 +201,11 @@ void ExecutionLoader::add_earlier_ranges(Replay& replay, Sequence after) const {
 
 void ExecutionLoader::advance_replay(ReplayId replay_id) {
   Replay& replay = replays_.at(replay_id);
+  if (!replay.fetched_pages.empty()) {
+    const AccountPage page = std::move(replay.fetched_pages.front());
+    replay.fetched_pages.pop_front();
+    return on_page(replay_id, page);
+  }
   if (replay.day_number && !select_day(replay)) {
     waiting_ids_.insert(replay_id);
     return;
@@ -232,7 +238,7 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
   } else {
     replay.query_id = fetcher_.start_query(
         {range, replay_id.second, AccountQuery::kEvents},
-        [this, replay_id](const AccountPage& page) { on_page(replay_id, page); });
+        [this, replay_id](const AccountPage& page) { on_query_answer(replay_id, page); });
   }
 }
 
@@ -446,6 +452,20 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
   for (EngineSelection& engine : engines) {
     engine = {engine.last_match_number, engine.count, engine.is_of_day,
               should_read_from_start ? engine.skip_count : UINT64_MAX, engine.after};
+  }
+  ready_ids_.insert(replay_id);
+}
+
+/// A large answer saves round trips, but delivering it in one step would delay other sessions.
+void ExecutionLoader::on_query_answer(ReplayId replay_id, const AccountPage& answer) {
+  if (answer.events.size() <= kMaxPageSize) {
+    return on_page(replay_id, answer);
+  }
+  for (EventSpan events{answer.events}; !events.empty();) {
+    const EventSpan part = consume_prefix(events, kMaxPageSize);
+    const Sequence after = events.empty() ? answer.unread_range.after : part.back().sequence;
+    replays_.at(replay_id).fetched_pages.push_back(
+        {.unread_range = {after, answer.unread_range.last}, .events = {part.begin(), part.end()}});
   }
   ready_ids_.insert(replay_id);
 }

@@ -62,6 +62,7 @@ class ExecutionLoader {
   /// Returns the number that a cursor gives to the generation of the event with `sequence`.
   [[nodiscard]] std::uint8_t find_cursor_generation(Sequence sequence) const;
   void on_poll(MonotonicTime now);
+  [[nodiscard]] bool has_deferred_work() const { return !ready_ids_.empty(); }
   [[nodiscard]] bool is_idle() const { return ready_ids_.empty() && waiting_ids_.empty(); }
 
  private:
@@ -98,12 +99,13 @@ class ExecutionLoader {
     /// What remains of `earlier_ranges` to search for the account's last kFilledReset.
     std::deque<SequenceRange> reset_search_ranges;
     bool is_from_cursor = false;
-    bool has_used_totals = false;      // For that first range.
-    SequenceRange skipped_range;       // No replica has it, and no later event was read yet.
-    Sequence after{};                  // This generation is replayed through this.
-    Sequence lost_end{};               // Of the last skipped range with events of the account.
-    Sequence walk_sequence{};          // The applied sequence at the walk's start.
-    std::vector<StreamEvent> reports;  // Of the walk, newest first, up to a page.
+    bool has_used_totals = false;           // For that first range.
+    SequenceRange skipped_range;            // No replica has it, and no later event was read yet.
+    Sequence after{};                       // This generation is replayed through this.
+    Sequence lost_end{};                    // Of the last skipped range with events of the account.
+    Sequence walk_sequence{};               // The applied sequence at the walk's start.
+    std::vector<StreamEvent> reports;       // Of the walk, newest first, up to a page.
+    std::deque<AccountPage> fetched_pages;  // The undelivered parts of the last query's answer.
     EpochHistory epochs;
     EpochHistory walked_epochs;            // Of a walk that ended at a missing event,
     Sequence walked_after = kMaxSequence;  // which is not above this.
@@ -125,6 +127,7 @@ class ExecutionLoader {
   static void check_chain(Replay& replay, Sequence previous_sequence);
   void remove_finished_engines(AccountId account_id, Replay& replay, bool is_at_end) const;
   void on_walk_completion(ReplayId replay_id, bool is_complete);
+  void on_query_answer(ReplayId replay_id, const AccountPage& answer);
   void on_page(ReplayId replay_id, const AccountPage& page);
   void on_refusal(ReplayId replay_id, Sequence refused_end);
   static bool select_report(Replay& replay, const StreamEvent& event);

@@ -97,12 +97,16 @@ bool skip_other_events(TradeJournalReader& reader, AccountLookup& lookup) {
 }  // namespace
 
 void AccountLookup::read_events(TradeJournalReader& reader) {
-  for (std::size_t cost = 0; cost < kMaxCost && events.size() < kEventsPerIndexEntry &&
-                             !unread_range.is_empty() && !has_read_error;
-       cost += kCostPerIndex) {
+  for (std::size_t cost = 0; cost < kMaxCost && events.size() < kMaxEventCount &&
+                             !unread_range.is_empty() && !has_read_error;) {
+    const Sequence after = unread_range.after;
+    const std::size_t event_count = events.size();
     const AccountEntries* index = reader.find_entries(account_id, unread_range.after + 1);
     has_read_error = (index == nullptr || !read_indexed_events(reader, *index, *this)) &&
                      !read_unindexed_events(reader, *this);
+    const std::size_t max_block_count =
+        std::min(events.size() - event_count, (unread_range.after - after) / kBlockEventCount);
+    cost += kCostPerIndex + max_block_count * kCostPerBlock;
   }
 }
 

@@ -10,6 +10,10 @@
 namespace kestrel {
 
 struct AccountLookup {
+  /// read_events stops at the first index entry from this count. Each call costs its caller a round
+  /// trip, and its result is one burst of datagrams.
+  static constexpr std::size_t kMaxEventCount = 4096;
+
   AccountId account_id{};
   SequenceRange unread_range;
   std::vector<StreamEvent> events;  // Oldest first.

@@ -114,6 +114,19 @@ Frame compute_frame(EventSpan events) {
   }
 }
 
+/// For one row, computing the shuffles would cost more than they save.
+StreamEvent decode_row(const Frame& frame, Bytes row) {
+  std::array<std::byte, sizeof(Row) + sizeof(Word)> padded_row{};
+  std::ranges::copy(row, padded_row.begin());
+  Row words = frame.bases;
+  for (std::size_t column = 0, offset = 0; column < kColumnCount; ++column) {
+    const auto mask = static_cast<Word>(~(UINT64_MAX << (8 * frame.widths[column])));
+    words[column] += load_value<Word>(Bytes{padded_row}.subspan(offset)) & mask;
+    offset += frame.widths[column];
+  }
+  return std::bit_cast<StreamEvent>(words);
+}
+
 /// Leaves the rows in `payload`. Returns std::nullopt unless there are exactly `event_count`.
 std::optional<Frame> consume_frame(Bytes& payload, std::size_t event_count) {
   if (payload.size() == event_count * sizeof(StreamEvent)) {
@@ -155,6 +168,10 @@ Result<> decode_events(Bytes payload, std::size_t event_count, std::size_t first
   }
   const std::size_t row_size = frame->get_row_size();
   events.resize(std::min(event_count - first_index, max_count));
+  if (events.size() == 1) {
+    events.front() = decode_row(*frame, rows.subspan(first_index * row_size, row_size));
+    return {};
+  }
   ByteBuffer padded_rows(events.size() * row_size + kVectorSize);
   std::ranges::copy(rows.subspan(first_index * row_size, events.size() * row_size),
                     padded_rows.begin());

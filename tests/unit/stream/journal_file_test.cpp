@@ -141,7 +141,7 @@ TEST_F(JournalFileTest, AccountLookupsEqualAScanForAnyRange) {
       AccountLookup lookup{last.account_id, unread_range};
       lookup.read_events(reader);
       ASSERT_FALSE(lookup.has_read_error);
-      ASSERT_LE(lookup.events.size(), 2 * kEventsPerIndexEntry);
+      ASSERT_LE(lookup.events.size(), AccountLookup::kMaxEventCount + kEventsPerIndexEntry);
       events.insert(events.end(), lookup.events.begin(), lookup.events.end());
       unread_range = lookup.unread_range;
     }
