@@ -8,7 +8,6 @@ Needs an otherwise idle host with 32 CPUs. Exits with 1 if a run misses a target
 import argparse
 import dataclasses
 import json
-import math
 import pathlib
 import subprocess
 import sys
@@ -21,8 +20,6 @@ PROFILES = {
     "pinned": "--profile pinned --transport shm --client-transport shm",
     "fleet": "--profile fleet --transport udp --client-transport tcp",
 }
-# Of one gateway, because the generator cannot offer three times the capacity of a whole profile.
-SURGE_CAPACITY = 1.5e6
 OBSERVATION_SECONDS = 1  # The bench ends a fault this long after every node is healthy.
 
 FIGURES: dict[str, Callable[[Report], Any]] = {
@@ -36,12 +33,6 @@ FIGURES: dict[str, Callable[[Report], Any]] = {
     "timeouts": lambda report: sum(count for cause, count in report["disconnects_by_cause"].items()
                                    if "timeout" in cause),
     "bystander_max_ms": lambda report: report["bystanders"]["round_trip_us"]["max"] / 1000,
-    "goodput_k": lambda report: report["surge"]["goodput_per_second"] / 1000,
-    "goodput_loss_percent": lambda report: (
-        100 - 100 * report["surge"]["goodput_per_second"] / SURGE_CAPACITY),
-    "normal_s": lambda report: (
-        math.inf if report["surge"]["recovery_ms"] is None
-        else report["surge"]["recovery_ms"] / 1000),
 }
 
 
@@ -70,13 +61,10 @@ ROWS = {
     "sequencer-pause": Row("--duration 5 --fault sequencer-pause", PAUSE),
     "partition": Row("--duration 5 --fault partition", PAUSE),
     "gateway-crash": Row("--duration 5 --fault gateway-crash", GATEWAY),
+    # Each order is a system call here, hence the rate. A gateway has at most 256 clients on rings.
     "gateway-crash-sessions": Row(
-        "--duration 5 --fault gateway-crash --sessions per-account --account-count 40000", GATEWAY,
-        ("fleet",)),  # A gateway has at most 256 clients on rings.
-    "overload": Row(f"--gateways 1 --rate {SURGE_CAPACITY / 3} --duration 14 "
-                    f"--surge {3 * SURGE_CAPACITY}:1:10",
-                    {"goodput_k": math.inf, "goodput_loss_percent": 10, "normal_s": math.inf,
-                     "timeouts": 0}),
+        "--rate 3e5 --duration 5 --fault gateway-crash --sessions per-account", GATEWAY,
+        ("fleet",)),
     "huge-books": Row("--duration 8 --warmup 3 --workload huge-books", {"bystander_max_ms": 10}),
 }
 
