@@ -19,3 +19,22 @@ The load generator cannot offer twice the capacity of three engines, so this use
 
 While saturated, a gateway admits orders up to the window and refuses the rest at once, so the wait
 is the windows of all gateways divided by the engine's rate. The p99 is that of the first 200 ms.
+
+## Where to shed
+
+A gateway pauses a session that exceeds its window, so most of an overload waits in the clients' buffers, with the cancels in it. The
+libraries refused cancels together with orders once 4 MiB were unwritten.
+
+| Option | Result |
+|---|---|
+| The gateway keeps reading, and rejects | Not built. If a reject costs r of an order, three times the capacity leaves a goodput of (1 - 3r) / (1 - r). 90% needs r below 1/21, and each reject is decoded, checked for a resend and reported |
+| A cancel overtakes the queued orders in the library | Not built. It can change the outcome of an earlier order that crosses its own |
+| `TCP_NOTSENT_LOWAT` | Not built. It also shortens the bursts that a program can write without polling |
+| **The library refuses Enter and Replace while its output is late** | Costs the exchange nothing, is never a resend, and keeps the order of requests. `TIOCOUTQ` includes the kernel's queue, and is read at most once in 250 ms and 32 KiB |
+
+The Python library only reserves a second `max_output_bytes` for the other requests, because that call is not portable. Neither library sees
+the gateway's receive buffer, which grows to 6 MiB: on four CPUs, the median order of a surge still took 2 s from its send to its commit.
+
+With one gateway in `pinned` and 4.5M orders/s for 10 s, goodput was 492,000, 479,000 and 847,000 before, and 607,000, 729,000 and 992,000 with this and
+[the changes against storms](failover-storms.md), alternately. Steal was 9 to 16% in the first two pairs and 0 in the last. That series did not
+measure the capacity; `benchmarks/overload.py` now does.

@@ -22,3 +22,5 @@ Test: `test_engine_serves_other_accounts_while_it_restates_a_large_book` in test
 as expected to fail.
 
 Cost: None.
+
+Benchmark: the row `huge-books` of `benchmarks/fault_table.py`.

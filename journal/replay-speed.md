@@ -1,0 +1,25 @@
+# Replaying one account's executions
+
+## Problem
+
+A plain login replayed 80,000 executions a second on a busy host, and an account's export was ten times slower for each row than that of all
+accounts. Both fetched 256 events in a round trip through a replica's disk thread, and a sleeping gateway waited up to 1 ms before it asked again.
+
+## Choice
+
+| Change | Reason |
+|---|---|
+| An answer has up to 4,096 events, and fewer if they lie in many blocks | Fewer round trips, with a bounded time on the disk thread |
+| The gateway delivers it in pages of 512 | Other sessions wait no longer than before |
+| A single row is decoded without the shuffle tables | A chain is read one event at a time |
+
+Prefetching the next answer, or asking several replicas at once, was not tried.
+
+## Measurements
+
+`benchmarks/replay_speed.py -- --rate 5e5 --duration 4`, on 32 cores, alternately. The account has 119,000 of 1.32 million rows. Rows a second, in thousands:
+
+| Version | Plain login | Export of the account | Export of all |
+|---|---|---|---|
+| 256 events an answer | 174, 152, 190 | 318, 273, 365 | 3,939, 3,321, 3,803 |
+| 2,048, delivered at once, and the single-row decoder | 602, 546, 658 | 515, 501, 517 | 3,747, 3,691, 3,762 |
