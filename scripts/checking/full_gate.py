@@ -3,10 +3,12 @@
 import sys
 
 from . import CPU_COUNT, ROOT_DIRECTORY
+from .merge_gate import list_smoke_tests
 from .stages import Stage, make_pytest_command, run_gate
 
 # Each pytest worker runs a whole cluster.
 WORKER_COUNT = (CPU_COUNT + 3) // 4
+PACKAGE_TESTS = [f"tests/cluster/test_{name}.py" for name in ("package", "bench", "crash_recovery")]
 MODEL_PATHS = [ROOT_DIRECTORY / "scripts/check-models", *ROOT_DIRECTORY.glob("models/*")]
 
 
@@ -37,6 +39,14 @@ STAGES = [
           predecessors=["build"], is_background=True),
     Stage("asan", make_ctest_command("build/asan/tests/unit"), prerequisites=["asan-build"],
           predecessors=["unit", *list_small_host_predecessors("audit")]),
+    Stage("profile-build", ["scripts/build", "--preset", "instrumented"],
+          predecessors=["asan-build"], is_background=True),
+    # Its training load polls, so it must not run beside the tests that have timeouts.
+    Stage("package-build", ["scripts/build-optimized", "kestrel", "kestrel-fix", "failover_client"],
+          prerequisites=["profile-build"], predecessors=["python", "audit"]),
+    Stage("package", ["env", "KESTREL_BUILD_DIRECTORY=build/optimized",
+                      *make_pytest_command(WORKER_COUNT, *list_smoke_tests(), *PACKAGE_TESTS)],
+          prerequisites=["package-build"]),
     Stage("tidy", ["scripts/check-tidy"],
           prerequisites=["build"], predecessors=["asan-build"], is_background=True),
     Stage("mutants", ["scripts/check-mutants"],
