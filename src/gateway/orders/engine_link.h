@@ -45,6 +45,8 @@ class EngineLink {
     channel_.send_message(request);
     answer_time_ = pending_requests_.empty() ? now_.monotonic : answer_time_;
     push_and_grow(pending_requests_, pending);
+    prefetch_line(&pending_requests_.back() + 2);
+    prefetch_line(&pending_requests_.back() + 3);
     window_.on_request_sent(pending_requests_.size(), now_.monotonic);
   }
 
