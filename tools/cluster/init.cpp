@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/host_interrupts.h"
 #include "cluster/initial_data.h"
 #include "cluster/layout.h"
 #include "config/deployment_file.h"
@@ -36,7 +37,7 @@ Result<> prepare_directory(const Deployment& deployment) {
 Result<Deployment> init_cluster(const fs::path& directory, const ClusterOptions& options) {
   const auto profile = resolve_profile(options);
   KESTREL_RETURN_IF_ERROR(profile);
-  auto deployment = plan_layout(*profile, options, get_thread_affinity());
+  auto deployment = plan_layout(*profile, options, sort_cpus_by_interrupts(get_thread_affinity()));
   KESTREL_RETURN_IF_ERROR(deployment);
   deployment->config_path = fs::absolute(directory / kConfigFileName);
   deployment->cluster_key = generate_secret_key();

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "cluster/host_interrupts.h"
+
 namespace kestrel {
 namespace {
 
@@ -28,8 +30,10 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
     std::set<int> batching_cpus;
     for (const NodeConfig& node : deployment.nodes) {
       const int dedicated_replica_count = node.id.role == Role::kEngine ? 2 : 1;
-      if (node.cpu && node.id.replica_index < dedicated_replica_count) {
+      const bool is_batching = has_ring_clients && node.id.role == Role::kSequencer;
+      if (node.cpu && node.id.replica_index < dedicated_replica_count && !is_batching) {
         EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
+        EXPECT_LT(*node.cpu, make_cpus(32)[24]) << "the last CPUs have the disk's interrupt";
         used_cpus.push_back(*node.cpu);
       } else if (node.cpu) {
         batching_cpus.insert(*node.cpu);
@@ -40,6 +44,22 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
     EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
     EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
   }
+}
+
+TEST(LayoutTest, CpusNearDeviceInterruptsComeLast) {
+  constexpr std::string_view kInterrupts = R"(    CPU0  CPU1  CPU2  CPU3  CPU4  CPU6
+ 24:     0     0     0     0     7     0  PCI-MSI 1-edge  network
+ 36:     0     0   900     0     0     0  PCI-MSI 5000-edge  disk
+LOC:  5000     0     0     0     0     0  Local timer interrupts
+ERR:     0
+)";
+  const std::vector cpus{0, 1, 2, 3, 4, 6};
+  EXPECT_THAT(sort_cpus_by_interrupts(cpus, kInterrupts, 1),
+              testing::ElementsAre(0, 1, 3, 6, 4, 2));
+  EXPECT_THAT(sort_cpus_by_interrupts(cpus, kInterrupts, 4),
+              testing::ElementsAre(6, 4, 0, 1, 3, 2));
+  EXPECT_THAT(sort_cpus_by_interrupts({3, 4}, kInterrupts, 4), testing::ElementsAre(4, 3));
+  EXPECT_EQ(sort_cpus_by_interrupts(cpus, "", 4), cpus);
 }
 
 TEST(LayoutTest, FleetSharesCpusButNotWithinAnEngine) {

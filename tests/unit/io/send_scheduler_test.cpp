@@ -54,6 +54,19 @@ TEST_F(SendSchedulerTest, BatchesUnderLoadFairlyAndNotAtAllOnceItEnds) {
   EXPECT_EQ(metrics_.get_value("send_interval_response"), 0);
 }
 
+TEST_F(SendSchedulerTest, DeferralHoldsResponsesButNoOrderAndNothingOnASharedCpu) {
+  Metrics shared_metrics;
+  SendScheduler shared_scheduler{2, shared_metrics};
+  for (SendScheduler* const scheduler : {&scheduler_, &shared_scheduler}) {
+    scheduler->start_flush(now_);
+    scheduler->set_sends_deferred(true);
+    EXPECT_TRUE(scheduler->is_due({}, Urgency::kCritical));
+    EXPECT_EQ(scheduler->is_due({}, Urgency::kResponse), scheduler == &shared_scheduler);
+    scheduler->set_sends_deferred(false);
+    EXPECT_TRUE(scheduler->is_due({}, Urgency::kResponse));
+  }
+}
+
 TEST_F(SendSchedulerTest, ResponseDelaysOtherResponsesButNoOrderUntilTheNextFlush) {
   scheduler_.start_flush(now_);
   scheduler_.record_send(Urgency::kResponse, kSendDuration);
