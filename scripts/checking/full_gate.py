@@ -8,6 +8,7 @@ from .stages import Stage, make_pytest_command, run_gate
 
 # Each pytest worker runs a whole cluster.
 WORKER_COUNT = (CPU_COUNT + 3) // 4
+PACKAGE_TARGETS = ["kestrel", "kestrel-fix", "failover_client", "fix_initiator"]
 PACKAGE_TESTS = [f"tests/cluster/test_{name}.py" for name in ("package", "bench", "crash_recovery")]
 MODEL_PATHS = [ROOT_DIRECTORY / "scripts/check-models", *ROOT_DIRECTORY.glob("models/*")]
 
@@ -42,7 +43,7 @@ STAGES = [
     Stage("profile-build", ["scripts/build", "--preset", "instrumented"],
           predecessors=["asan-build"], is_background=True),
     # Its training load polls, so it must not run beside the tests that have timeouts.
-    Stage("package-build", ["scripts/build-optimized", "kestrel", "kestrel-fix", "failover_client"],
+    Stage("package-build", ["scripts/build-optimized", *PACKAGE_TARGETS],
           prerequisites=["profile-build"], predecessors=["python", "audit"]),
     Stage("package", ["env", "KESTREL_BUILD_DIRECTORY=build/optimized",
                       *make_pytest_command(WORKER_COUNT, *list_smoke_tests(), *PACKAGE_TESTS)],

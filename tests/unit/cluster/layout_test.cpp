@@ -30,8 +30,7 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
     std::set<int> batching_cpus;
     for (const NodeConfig& node : deployment.nodes) {
       const int dedicated_replica_count = node.id.role == Role::kEngine ? 2 : 1;
-      const bool is_batching = has_ring_clients && node.id.role == Role::kSequencer;
-      if (node.cpu && node.id.replica_index < dedicated_replica_count && !is_batching) {
+      if (node.cpu && node.id.replica_index < dedicated_replica_count) {
         EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
         EXPECT_LT(*node.cpu, make_cpus(32)[24]) << "the last CPUs have the disk's interrupt";
         used_cpus.push_back(*node.cpu);
