@@ -72,9 +72,7 @@ class alignas(64) AccountChecker {
   /// Marks a request that precedes its session's restatement. That session may yet get a later
   /// epoch than any other, so no restatement closes the request until it is unmarked.
   void mark_early_order(OrderId order_id) { early_order_ids_.insert(order_id); }
-  void unmark_early_order(OrderId order_id) {
-    early_order_ids_.erase(early_order_ids_.find(order_id));
-  }
+  void unmark_early_order(OrderId order_id);
   void on_restatement(const Restatement& restatement);
   /// Call it after the live reports that preceded the end marker, which may be of an earlier day.
   void restart_order_ids(const Restatement& restatement);
@@ -140,6 +138,8 @@ class alignas(64) AccountChecker {
   ExposureCheck exposure_check_;
   BalanceCheck balance_check_;
   std::multiset<OrderId> early_order_ids_;
+  /// Early orders whose session ended before its restatement. Its login can still take the account.
+  std::set<OrderId> abandoned_order_ids_;
   Epoch view_epoch_{};
   Epoch min_restatement_epoch_{};  // A restatement of a lower account epoch precedes the view.
   std::uint32_t view_day_number_ = 0;

@@ -83,6 +83,7 @@ void AccountChecker::add_request(std::uint32_t session_index, Order& order) {
   if (earlier == nullptr) {
     state_.orders.insert_order(order);
   } else if (earlier->state == OrderState::kClosed) {
+    order.is_ambiguous |= abandoned_order_ids_.erase(order.id) > 0;
     *earlier = order;
   } else if (is_resend(*earlier, order)) {
     earlier->is_resent = true;

@@ -11,6 +11,15 @@ void AccountChecker::on_session_start(std::uint32_t client_id) {
   client_id_ = client_id;
 }
 
+void AccountChecker::unmark_early_order(OrderId order_id) {
+  early_order_ids_.erase(early_order_ids_.find(order_id));
+  if (const Order* const order = state_.orders.find_order(order_id);
+      order != nullptr && order->state == OrderState::kUnanswered &&
+      order->session_index != view_session_index_) {
+    abandoned_order_ids_.insert(order_id);
+  }
+}
+
 void AccountChecker::on_restatement(const Restatement& restatement) {
   if (restatement.account_epoch && *restatement.account_epoch < min_restatement_epoch_) {
     return;  // Two logins raced, and the later one was observed first.

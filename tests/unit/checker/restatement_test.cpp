@@ -381,6 +381,25 @@ TEST_P(Scenario, DisplacedClientMaySendTheIdOfAnEarlyOrder) {
   EXPECT_EQ(expect_findings({}).counts.logged_ack_count, 1);
 }
 
+TEST_P(Scenario, EarlyOrderOfAnAbandonedLoginMayEnterUnderAnIdThatAnotherClientUses) {
+  start_session();
+  const SessionId first_session_id = session_id_;
+  const Epoch first_epoch = epoch_;
+  start_session(1);
+  send_order(1, {1, 20});
+  get_shard().on_session_end(std::exchange(session_id_, first_session_id));
+  const Epoch abandoned_epoch = std::exchange(epoch_, first_epoch);
+  feed_message(ouch::AccountQueryResponse{
+      .next_order_id = OrderId{1}, .execution_cursor = ouch::ExecutionCursor{}, .epoch = epoch_});
+  feed_message(ouch::EnterOrder{OrderId{1}, Side::kBuy, 2, ouch::kBlankSymbol, 30});
+  epoch_ = abandoned_epoch;
+  log_order(1, epoch_);
+  start_session();
+  restate_order(1, 1);
+  end_restatement();
+  expect_findings({});
+}
+
 TEST_P(Scenario, RejectedEarlyOrderDoesNotHideTheRestartOfOrderIds) {
   log_in_on_day(1);
   accept_order(1, {2, 20});
