@@ -26,3 +26,9 @@ On six busy CPUs, one gateway's crash among 15,000 sessions started 11,000 failo
 
 A gateway with 10,000 connections that goes silent without closing them is left after 1.8 s instead of 0.3 s. So is, within a factor of 8,
 a second silent gateway in the seconds after a first. A crashed process closes its connections, which is noticed at once.
+
+## Measurements
+
+`kestrel bench --gateways 3 --sessions per-account --account-count 40000 --rate 20000 --fault gateway-crash`, on four CPUs of a loaded host.
+Before, the first logins had not completed after 50 s in any of three runs. Afterwards they took 3.2, 3.7 and 3.9 s, and the crashed gateway's accounts
+traded again after 5.5, 7.9 and 8.7 s, with 323, 1,715 and 1,784 timeouts and no refusal. On 32 cores at 3M orders/s, neither version finished a run within 45 s.

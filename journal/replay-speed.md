@@ -23,3 +23,6 @@ Prefetching the next answer, or asking several replicas at once, was not tried.
 |---|---|---|---|
 | 256 events an answer | 174, 152, 190 | 318, 273, 365 | 3,939, 3,321, 3,803 |
 | 2,048, delivered at once, and the single-row decoder | 602, 546, 658 | 515, 501, 517 | 3,747, 3,691, 3,762 |
+
+The final form, in which a ready replay also keeps the gateway from sleeping, was measured only on four CPUs of a loaded host, with 177,000 of 527,000 rows:
+472 and 418 for the login and 713 and 697 for the export, against 147 and 523 in one run before. The goal of 1,000 is not reached.
