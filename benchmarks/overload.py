@@ -24,12 +24,12 @@ def run_surge(command: list[str], rate: float, seconds: int, recovery_seconds: i
 
 
 def measure_capacity(command: list[str], rate: float) -> float:
-    """Return the highest goodput while the rate rises from `rate` until it is not sustained."""
+    """Return the highest goodput while the rate rises from `rate` to twice that goodput."""
     capacity = 0.0
     while True:
         goodput = run_surge(command, rate, 2, 1)["surge"]["goodput_per_second"]
         capacity = max(capacity, goodput)
-        if goodput < 0.9 * rate:
+        if rate >= 2 * capacity:  # Batches grow with a backlog, and so does the goodput.
             return capacity
         rate *= 1.3
 
