@@ -110,7 +110,9 @@ class CommandGenerator final : bench::OrderView {
           .instrument_id = instrument.id,
           .price = request.price,
           .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band,
-          .policy = ExecutionPolicy::from_time_in_force(request.time_in_force).value()});
+          .policy = request.time_in_force == TimeInForce::kDay
+                        ? ExecutionPolicy{}
+                        : ExecutionPolicy::make_immediate_or_cancel()});
     }
   }
 

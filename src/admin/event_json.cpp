@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "admin/trading_json.h"
 #include "config/reference_csv.h"
 #include "core/decimal.h"
 #include "core/node_id.h"
@@ -89,6 +90,9 @@ struct BodyDescriber {
             {"amount", body.has_amount ? Json(format_money(body.amount)) : Json()}};
   }
   Json operator()(const FirmChange& body) const { return describe_firm(body.firm); }
+  Json operator()(const TradingAction& body) const { return describe_trading_action(body); }
+  Json operator()(const InstrumentStatus& body) const { return describe_instrument_status(body); }
+  Json operator()(const TradingRulesChange& body) const { return describe_rules_change(body); }
 
   const StreamEvent& event;
 };
@@ -129,7 +133,22 @@ std::string_view get_side_name(Side side) {
 }
 
 std::string_view get_liquidity_name(Liquidity liquidity) {
-  return liquidity == Liquidity::kAdded ? "maker" : "taker";
+  switch (liquidity) {
+    case Liquidity::kAdded:
+      return "maker";
+    case Liquidity::kOpeningSell:
+    case Liquidity::kOpeningBuy:
+      return "opening";
+    case Liquidity::kClosingSell:
+    case Liquidity::kClosingBuy:
+      return "closing";
+    case Liquidity::kReopeningSell:
+    case Liquidity::kReopeningBuy:
+      return "reopening";
+    case Liquidity::kRemoved:
+      break;
+  }
+  return "taker";
 }
 
 Json describe_gateway(GatewayId gateway_id) {

@@ -19,6 +19,7 @@ enum class CommandType : std::uint8_t {
   kClose,         // Empty.
   kPeerSilent,    // Empty.
   kVerified,      // A view, whose leader knows that no peer group contradicts this history.
+  kTimer,         // Empty. See ChannelTable::set_timer.
 };
 
 inline constexpr std::size_t kPeerRoleCount = to_underlying(Role::kAdmin) + 1;

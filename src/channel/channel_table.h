@@ -32,6 +32,14 @@ class ChannelTable {
   }
   [[nodiscard]] WallTime get_entry_time() const { return entry_time_; }
 
+  /// From `time` on, the leader logs entries that call Service::on_timer, one at a time. The
+  /// service must set it again when it loads a checkpoint.
+  void set_timer(WallTime time) { timer_time_ = time; }
+  [[nodiscard]] WallTime get_timer_time() const { return timer_time_; }
+  void on_timer_applied() { ++timer_count_; }
+  /// Returns the number of timer entries that this process has applied.
+  [[nodiscard]] std::uint64_t get_timer_count() const { return timer_count_; }
+
   /// Queues `message`, or drops it if `peer` is a client with no open session.
   template <WireValue Message>
   void send_message(NodeId peer, const Message& message) {
@@ -95,6 +103,8 @@ class ChannelTable {
   std::vector<Channel*> dirty_channels_;
   std::uint64_t stamp_number_ = 0;
   WallTime entry_time_;
+  WallTime timer_time_ = WallTime::max();
+  std::uint64_t timer_count_ = 0;
 };
 
 }  // namespace kestrel

@@ -189,6 +189,15 @@ void GroupInput::run_deferred_work(ClockReading now) {
   }
 }
 
+/// Only one is unapplied at a time, so other entries never wait behind more than one.
+void GroupInput::propose_timer(ClockReading now) {
+  if (is_verified_ && host_.channels.get_timer_count() >= timer_count_ &&
+      host_.replica.propose(make_command_tag(CommandType::kTimer, make_sequencer_node()), {},
+                            now)) {
+    timer_count_ = host_.channels.get_timer_count() + 1;
+  }
+}
+
 /// Timeouts count ticks, so a pause of this process adds one interval at most.
 void GroupInput::run_tick(ClockReading now) {
   const bool is_first_tick = tick_deadline_ == MonotonicTime{};

@@ -28,6 +28,9 @@ class GroupInput {
     if (now.monotonic >= deadline_ || !waiting_peers_.empty()) {
       run_deferred_work(now);
     }
+    if (now.wall >= host_.channels.get_timer_time()) [[unlikely]] {
+      propose_timer(now);
+    }
   }
 
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
@@ -91,6 +94,7 @@ class GroupInput {
   void propose_kept_messages(Peer& peer, ClockReading now);
 
   void run_deferred_work(ClockReading now);
+  void propose_timer(ClockReading now);
   void run_tick(ClockReading now);
   void check_client(Peer& peer, Duration elapsed, ClockReading now);
   [[nodiscard]] Duration measure_connected_time();
@@ -107,6 +111,7 @@ class GroupInput {
   bool is_verification_logged_ = false;
   Duration unverified_duration_{};
   std::uint64_t applied_index_ = 0;  // As of the last tick.
+  std::uint64_t timer_count_ = 0;  // ChannelTable::get_timer_count, once its newest one is applied.
   Duration stalled_duration_{};
   std::uint64_t unconfirmed_tick_count_ = 0;  // Consecutive ticks with is_confirmation_late.
   LogTime confirmed_time_;                    // As of the last tick.

@@ -36,6 +36,9 @@ class Service : public Application {
   /// The gateway `peer` has been silent for the cancel-on-disconnect delay. Its session continues.
   virtual void on_peer_silent(NodeId /*peer*/) {}
 
+  /// See ChannelTable::set_timer. The timer may have been changed since the entry was logged.
+  virtual void on_timer(EntryTime /*time*/) {}
+
   /// The session of the client `peer` has ended, and its unconfirmed messages are gone.
   virtual void on_channel_closed(NodeId peer) = 0;
 

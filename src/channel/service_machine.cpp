@@ -23,6 +23,7 @@ bool is_known_command(CommandType type, std::size_t size) {
       return size == sizeof(std::uint64_t);
     case CommandType::kClose:
     case CommandType::kPeerSilent:
+    case CommandType::kTimer:
       return size == 0;
   }
   return false;
@@ -106,6 +107,10 @@ Result<> ServiceMachine::apply_command(Command command, EntryTime time) {
       break;
     case CommandType::kPeerSilent:
       service_.on_peer_silent(peer);
+      break;
+    case CommandType::kTimer:
+      channels_.on_timer_applied();
+      service_.on_timer(time);
       break;
     case CommandType::kVerified:
       verified_view_ = load_value<std::uint64_t>(command.body);

@@ -28,6 +28,9 @@ enum class SectionTag : std::uint32_t {
   kEngineAccounts,
   kOrders,
   kCredentialSequences,
+  kTradingPhases = 120,
+  kAuctionBook = 121,
+  kLastPrices = 122,
   // Of the sequencer.
   kExchangeState = 64,
   kLastLogins,
@@ -62,6 +65,9 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kEngineAccounts:
     case SectionTag::kOrders:
     case SectionTag::kCredentialSequences:
+    case SectionTag::kTradingPhases:
+    case SectionTag::kAuctionBook:
+    case SectionTag::kLastPrices:
     case SectionTag::kFeed:
     case SectionTag::kExchangeState:
     case SectionTag::kLastLogins:

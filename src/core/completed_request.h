@@ -32,8 +32,10 @@ enum class RequestStatus : std::uint8_t {
   kSequencesExhausted,
   kUnconfirmed,  // Committed, but an engine has yet to apply it. A final reply follows.
   kRepeatedDayStart,
-  kConflict,               // See ConditionalLoginRequest.
-  kSuperseded,             // An action with a later issue time has changed the same setting.
+  kConflict,    // See ConditionalLoginRequest.
+  kSuperseded,  // An action with a later issue time has changed the same setting.
+  kNotInCall = 32,
+  kTradingHalted = 33,
   kGenerationTooOld = 40,  // See ExchangeState::supports_net_mode.
   kUnknownFirm = 48,
   kFirmExists = 49,

@@ -21,6 +21,26 @@ bool has_valid_amounts(const auto& request) {
   return true;
 }
 
+/// Returns 0 for none.
+Quantity get_minimum_quantity(const auto& request) {
+  if constexpr (requires { request.minimum_quantity; }) {
+    return request.minimum_quantity;
+  }
+  return 0;
+}
+
+bool has_supported_terms(const auto& request) {
+  const ExecutionPolicy policy = request.policy;
+  if constexpr (requires { request.minimum_quantity; }) {
+    if (request.reserved != 0 || policy.get_cross() != CrossType::kNone ||
+        policy.get_lifetime() != ExecutionPolicy::Lifetime::kImmediateOrCancel) {
+      return false;
+    }
+  }
+  return (policy.is_plain() || (policy.is_supported() && policy.get_cross() == CrossType::kNone)) &&
+         request.self_trade_prevention <= SelfTradePrevention::kCancelOldest;
+}
+
 /// Cancel on disconnect names no order and uses up no number, so it is valid on any day.
 bool is_for_one_day(const auto& request) {
   return !std::same_as<decltype(request), const MassCancelRequest&> ||
@@ -338,22 +358,25 @@ void Engine::on_message(GatewayId gateway_id, const FenceRequest& request) {
 
 void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
                          const auto& request) {
-  matcher_.match_order({.account = origin.account,
-                        .order = order,
-                        .index = index,
-                        .key = orders_.make_key(order),
-                        .reserve_price = request.reserve_price,
-                        .policy = request.policy,
-                        .self_trade_prevention = request.self_trade_prevention,
-                        .request_type = request.type,
-                        .time = command_time_.wall});
+  const Taker taker{.account = origin.account,
+                    .order = order,
+                    .index = index,
+                    .key = orders_.make_key(order),
+                    .reserve_price = request.reserve_price,
+                    .policy = request.policy,
+                    .self_trade_prevention = request.self_trade_prevention,
+                    .request_type = request.type,
+                    .time = command_time_.wall};
+  if (request.policy.is_plain() && get_minimum_quantity(request) == 0) [[likely]] {
+    return matcher_.match_order(taker);
+  }
+  conditional_matcher_.match_order(Taker{taker}, get_minimum_quantity(request));
 }
 
 // Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
 [[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_order(
     const Origin& origin, InstrumentId instrument_id, const auto& request) {
-  if (!request.policy.is_supported() ||
-      request.self_trade_prevention > SelfTradePrevention::kCancelOldest) [[unlikely]] {
+  if (!has_supported_terms(request)) [[unlikely]] {
     return RejectReason::kUnsupportedOption;
   }
   if (stamps_.is_expired(origin.gateway_id, command_time_.log)) [[unlikely]] {
@@ -365,7 +388,8 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
     stale_control_count_.add();
     return RejectReason::kStaleControl;
   }
-  if (const auto reason = market_.check_price(instrument_id, request.price)) [[unlikely]] {
+  if (const auto reason = market_.check_price(instrument_id, request.price, request.policy))
+      [[unlikely]] {
     return reason;
   }
   if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
@@ -380,7 +404,7 @@ inline void Engine::count_superseded_request(EngineAccount& account) const {
   }
 }
 
-void Engine::on_request(const Origin& origin, const EnterRequest& request) {
+void Engine::on_request(const Origin& origin, const std::derived_from<EnterRequest> auto& request) {
   EngineAccount& account = origin.account;
   count_superseded_request(account);
   if (!is_id_available(origin, request.order_id)) [[unlikely]] {
@@ -399,6 +423,7 @@ void Engine::on_request(const Origin& origin, const EnterRequest& request) {
                                                         .price = request.price,
                                                         .instrument_id = request.instrument_id,
                                                         .side = side,
+                                                        .flags = OrderFlags{request.policy},
                                                         .order_reference = ++last_order_reference_,
                                                         .attributes = request.attributes.unpack()};
   responses_.write_change(account, order,
@@ -408,7 +433,8 @@ void Engine::on_request(const Origin& origin, const EnterRequest& request) {
   match_order(origin, order, index, request);
 }
 
-void Engine::on_request(const Origin& origin, const ReplaceRequest& request) {
+void Engine::on_request(const Origin& origin,
+                        const std::derived_from<ReplaceRequest> auto& request) {
   count_superseded_request(origin.account);
   const OrderIndex index =
       orders_.get_ids().find_order(origin.account_index, request.original_order_id);
@@ -423,7 +449,7 @@ void Engine::on_request(const Origin& origin, const ReplaceRequest& request) {
   replace_order(origin, index, request);
 }
 
-void Engine::replace_order(const Origin& origin, OrderIndex index, const ReplaceRequest& request) {
+void Engine::replace_order(const Origin& origin, OrderIndex index, const auto& request) {
   Order& order = orders_.get_order(index);
   const Money available =
       compute_notional(order.price, order.open_quantity) + request.additional_reserved;
@@ -437,7 +463,7 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const Replace
   orders_.unlink_order(index);
   feed_.replace_order(order, last_order_reference_ + 1);
   order.open_quantity = quantity;
-  order.reports_chain = request.reports_chain && order.executed_quantity > 0;
+  order.flags = OrderFlags{request.policy, request.reports_chain && order.executed_quantity > 0};
   order.order_id = request.order_id;
   order.price = request.price;
   order.order_reference = ++last_order_reference_;
@@ -553,6 +579,9 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kFirmAssigned:
     case EventType::kNextBalanceSet:
     case EventType::kCreditRetained:
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
       break;
   }
   KESTREL_ASSERT(false, "event {} has type {}, which has no EngineRouting", event.sequence,

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <concepts>
 #include <optional>
 
 #include "channel/service.h"
+#include "engine/conditional_matcher.h"
 #include "engine/fence_handler.h"
 #include "engine/stamp_table.h"
 #include "wire/sequencer_messages.h"
@@ -90,12 +92,12 @@ class Engine : public Service {
   void admit_request(GatewayId gateway_id, const auto& request);
   [[nodiscard]] bool is_from_owner(const Origin& origin, const auto& request) const;
 
-  void on_request(const Origin& origin, const EnterRequest& request);
-  void on_request(const Origin& origin, const ReplaceRequest& request);
+  void on_request(const Origin& origin, const std::derived_from<EnterRequest> auto& request);
+  void on_request(const Origin& origin, const std::derived_from<ReplaceRequest> auto& request);
   void on_request(const Origin& origin, const CancelRequest& request);
   void on_request(const Origin& origin, const ModifyRequest& request);
   void on_request(const Origin& origin, const MassCancelRequest& request);
-  void replace_order(const Origin& origin, OrderIndex index, const ReplaceRequest& request);
+  void replace_order(const Origin& origin, OrderIndex index, const auto& request);
   void match_order(const Origin& origin, Order& order, OrderIndex index, const auto& request);
   [[nodiscard]] std::optional<RejectReason> check_order(const Origin& origin,
                                                         InstrumentId instrument_id,
@@ -140,6 +142,7 @@ class Engine : public Service {
   std::function<bool()> checkpoint_condition_ = [] { return true; };
   ByteBuffer deferred_buffer_;
   Bytes deferred_messages_;  // What the unfinished command has yet to apply; in deferred_buffer_.
+  ConditionalMatcher conditional_matcher_{orders_, market_, matcher_, steps_};
   MassCanceler canceler_{accounts_, orders_, matcher_, steps_};
   FenceHandler fences_{accounts_, orders_, market_, canceler_, channels_, steps_};
 };

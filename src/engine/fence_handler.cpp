@@ -58,6 +58,7 @@ void FenceHandler::restate_orders(AccountIndex account_index) {
                                      .epoch = epoch,
                                      .order_id = order.order_id,
                                      .open_quantity = order.open_quantity,
+                                     .policy_bits = order.flags.get_policy().get_bits(),
                                      .executed_quantity = order.executed_quantity,
                                      .price = order.price,
                                      .order_reference = order.order_reference,

@@ -5,8 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "core/price_range.h"
 #include "core/reference_data.h"
 #include "core/serialization.h"
+#include "wire/execution_policy.h"
 
 namespace kestrel {
 
@@ -16,6 +18,8 @@ struct InstrumentRules {
   Price upper_band{};
   Flag is_halted = false;
   std::array<std::uint8_t, 3> padding{};
+
+  [[nodiscard]] PriceRange get_band() const { return {lower_band, upper_band}; }
 };
 
 /// The trading day, and the prices at which each instrument accepts orders.
@@ -41,7 +45,7 @@ class MarketTable {
 
   // Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
   [[nodiscard, gnu::always_inline]] std::optional<RejectReason> check_price(
-      InstrumentId instrument_id, Price price) const {
+      InstrumentId instrument_id, Price price, ExecutionPolicy policy) const {
     if (!is_open()) {
       return RejectReason::kMarketClosed;
     }
@@ -57,7 +61,7 @@ class MarketTable {
     if (to_underlying(price) % to_underlying(rules.tick_size) != 0) {
       return RejectReason::kInvalidTick;
     }
-    if (price < rules.lower_band || price > rules.upper_band) {
+    if (!rules.get_band().contains(price) && !policy.is_market()) {
       return RejectReason::kOutsidePriceBand;
     }
     return std::nullopt;

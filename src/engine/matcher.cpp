@@ -81,13 +81,14 @@ void Matcher::execute_match(Order& maker, const Taker& taker) {
   const Price price = maker.price;
   MessageQueue& trades = *channels_.prepare_queue(make_sequencer_node());  // A group's is open.
   const auto make_party = [&](const EngineAccount& account, const Order& order) {
-    return TradeParty{account.account_id, order.order_id,
-                      order.reports_chain ? Price{order.executed_quantity + quantity} : price};
+    return TradeParty{
+        account.account_id, order.order_id,
+        order.flags.reports_chain() ? Price{order.executed_quantity + quantity} : price};
   };
   new (trades.allocate_message<Trade>()) Trade{.maker_side = maker.side,
                                                .taker_side = taker.order.side,
-                                               .has_maker_chain = maker.reports_chain,
-                                               .has_taker_chain = taker.order.reports_chain,
+                                               .has_maker_chain = maker.flags.reports_chain(),
+                                               .has_taker_chain = taker.order.flags.reports_chain(),
                                                .instrument_id = maker.instrument_id,
                                                .match_number = MatchNumber{++last_match_number_},
                                                .time = taker.time,

@@ -40,6 +40,18 @@ class Matcher {
     responses_.complete_request(taker.request_type);
   }
 
+  // The parts of match_order. No slice may end between an order's last response and finish_order.
+
+  [[nodiscard]] bool has_maker(const Taker& taker) const {
+    return taker.order.open_quantity > 0 &&
+           orders_.get_levels().has_order_within(taker.key.get_opposite());
+  }
+  /// Meets the best maker, which exists. Returns the reason for which the taker's remainder is
+  /// canceled, if there is one.
+  std::optional<CancelReason> match_best_order(const Taker& taker);
+  /// Rests or cancels the remainder, and completes the request.
+  void finish_order(const Taker& taker, std::optional<CancelReason> cancel_reason);
+
   /// Cancels all but `remaining_quantity`, which is less than the order's open quantity. The order
   /// keeps its priority.
   void reduce_order(EngineAccount& account, OrderIndex index, Quantity remaining_quantity,
@@ -60,11 +72,6 @@ class Matcher {
   void load_state(Bytes& checkpoint) { load_field(checkpoint, last_match_number_); }
 
  private:
-  [[nodiscard]] bool has_maker(const Taker& taker) const {
-    return taker.order.open_quantity > 0 &&
-           orders_.get_levels().has_order_within(taker.key.get_opposite());
-  }
-
   void rest_order(const Taker& taker) {
     // A resting order executes at its own price, so a sell no longer needs its surplus.
     responses_.release_surplus(
@@ -77,9 +84,6 @@ class Matcher {
   void take_liquidity(const Taker& taker);
   /// Meets the best maker, which exists. Returns true once it has completed the request.
   bool advance_sweep(const Taker& taker);
-  /// Returns the reason for which the taker's remainder is canceled, if there is one.
-  std::optional<CancelReason> match_best_order(const Taker& taker);
-  void finish_order(const Taker& taker, std::optional<CancelReason> cancel_reason);
   void execute_match(Order& maker, const Taker& taker);
   void record_execution(EngineAccount& account, Order& order, Price reserve_price,
                         Quantity quantity, Price price, Liquidity liquidity);

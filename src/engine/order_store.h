@@ -11,6 +11,23 @@
 
 namespace kestrel {
 
+/// The flags of an accepted order, in one stored byte.
+class OrderFlags {
+ public:
+  constexpr OrderFlags() = default;
+  explicit constexpr OrderFlags(ExecutionPolicy policy, bool reports_chain = false)
+      : bits_{static_cast<std::uint8_t>(policy.get_bits() << 1 | (reports_chain ? 1 : 0))} {}
+
+  /// It has inherited executions; see TradeReport::chain_quantity.
+  [[nodiscard]] bool reports_chain() const { return (bits_ & 1) != 0; }
+  [[nodiscard]] ExecutionPolicy get_policy() const {
+    return ExecutionPolicy::from_bits(bits_ >> 1);
+  }
+
+ private:
+  std::uint8_t bits_ = 0;
+};
+
 /// A resting order reserves `price` * `open_quantity`.
 struct Order {
   AccountIndex account_index = 0;
@@ -20,7 +37,7 @@ struct Order {
   Price price{};
   InstrumentId instrument_id{};
   Side side{};
-  Flag reports_chain = false;  // It has inherited executions; see TradeReport::chain_quantity.
+  OrderFlags flags;
   /// Also its time priority. In a free slot, it is the index of the next free one.
   std::uint64_t order_reference = 0;
   OrderAttributes attributes;

@@ -19,6 +19,19 @@ void PriceLevels::add_instrument(InstrumentId instrument_id, Price tick_size) {
   books_[book_index + 1].tick_size = to_underlying(tick_size);
 }
 
+OrderIndex PriceLevels::find_order_behind(LevelIndex level_index) const {
+  const Page& page = pages_[level_index / kPageLength];
+  if (const std::uint64_t later = page.occupancy & ~std::uint64_t{1} << level_index % kPageLength) {
+    return page.levels[std::countr_zero(later)].get_first();
+  }
+  const auto next = page_tree_.upper_bound({page.book_index, page.number});
+  if (next == page_tree_.end() || next->first.first != page.book_index) {
+    return kNoOrder;
+  }
+  const Page& next_page = pages_[next->second];
+  return next_page.levels[next_page.get_best_offset()].get_first();
+}
+
 PriceLevels::PageIndex PriceLevels::find_or_add_page(Key key) {
   const std::uint32_t number = key.rank / kPageLength;
   const auto [entry, is_new] = page_tree_.try_emplace({key.book_index, number});

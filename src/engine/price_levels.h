@@ -57,6 +57,12 @@ class PriceLevels {
     return page.levels[page.get_best_offset()].get_first();
   }
 
+  /// Returns the order that follows the resting order `node` in its book's priority, or kNoOrder.
+  [[nodiscard]] OrderIndex find_next_order(const OrderNode& node) const {
+    return node.level_links.next != kNoOrder ? node.level_links.next
+                                             : find_order_behind(node.level_index);
+  }
+
   /// Adds the order behind the others at `key`.
   void insert_order(OrderNode& node, OrderIndex index, Key key) {
     PageIndex& page_index = books_[key.book_index].cached_pages[get_cache_index(key)];
@@ -131,6 +137,7 @@ class PriceLevels {
     return key.rank / kPageLength % kCachedPageCount;
   }
 
+  [[nodiscard]] OrderIndex find_order_behind(LevelIndex level_index) const;
   PageIndex find_or_add_page(Key key);
   PageIndex allocate_page();
   void remove_page(PageIndex page_index);

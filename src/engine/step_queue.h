@@ -31,6 +31,14 @@ class StepQueue {
       return true;
     });
   }
+  /// Runs `step` at once, and adds it as a step only if it outlasts the slice.
+  void run_step(auto step) {
+    while (!step()) {
+      if (!try_spend_unit()) {
+        return add_step(std::move(step));
+      }
+    }
+  }
   [[nodiscard]] bool has_added_steps() const { return !added_steps_.empty(); }
 
   /// Valid between slices.

@@ -26,6 +26,17 @@ enum class OrderStatus : char {
   kPendingReplace = 'E',
 };
 
+/// Values of TimeInForce (59).
+enum class OrderDuration : char {
+  kDay = '0',
+  kAtTheOpening = '2',
+  kImmediateOrCancel = '3',
+  kFillOrKill = '4',
+  kAtTheClose = '7',
+};
+
+inline constexpr const char* kParticipateDoNotInitiate = "6";  // The ExecInst (18) for post-only.
+
 [[nodiscard]] constexpr Quantity subtract_saturating(Quantity left, Quantity right) {
   return left - std::min(left, right);
 }
@@ -35,13 +46,15 @@ struct OrderTerms {
   OrderId order_id{};  // The OUCH UserRefNum.
   std::string client_order_id;
   Quantity quantity = 0;  // Includes executions, in both FIX and OUCH.
-  Price price{};
-  TimeInForce time_in_force = TimeInForce::kDay;
-  Message echoed_fields;  // Every report of the order has these.
+  Price price{};          // ouch::kMarketPrice for a market order.
+  OrderDuration time_in_force = OrderDuration::kDay;
+  Message echoed_fields;  // Every report of the order has these. They include ExecInst and MinQty.
   WallTime request_time;  // When the adapter sent the request; WallTime{} if unknown.
 
   bool operator==(const OrderTerms&) const = default;
 
+  [[nodiscard]] bool is_market() const { return ouch::is_market_price(to_underlying(price)); }
+  [[nodiscard]] bool is_post_only() const { return echoed_fields.contains(Tag::kExecInst); }
   [[nodiscard]] std::optional<WallTime> get_request_time() const {
     return request_time == WallTime{} ? std::nullopt : std::optional{request_time};
   }
@@ -119,7 +132,7 @@ struct Order {
     const std::string expected_id = get_request_client_order_id();
     const std::string_view entry_id{entry.client_order_id.data(), entry.client_order_id.size()};
     return symbol == trim_text(entry.symbol) && is_buy(side) == is_buy(entry.side) &&
-           candidate_terms.price == static_cast<Price>(entry.price) &&
+           ouch::is_same_price(to_underlying(candidate_terms.price), entry.price) &&
            (expected_id.empty() || expected_id == entry_id);
   }
 
@@ -136,8 +149,16 @@ struct Order {
 
 [[nodiscard]] inline OrderTerms make_terms(const ouch::EnterOrder& entry,
                                            const std::string& client_order_id) {
-  return {entry.order_id, client_order_id, entry.quantity, static_cast<Price>(entry.price),
-          entry.time_in_force};
+  OrderTerms terms{entry.order_id, client_order_id, entry.quantity, static_cast<Price>(entry.price),
+                   static_cast<OrderDuration>(entry.time_in_force)};
+  if (entry.cross != 'N') {
+    terms.time_in_force =
+        entry.cross == 'C' ? OrderDuration::kAtTheClose : OrderDuration::kAtTheOpening;
+  }
+  if (entry.post_only == ouch::kPostOnly) {
+    terms.echoed_fields.emplace(Tag::kExecInst, kParticipateDoNotInitiate);
+  }
+  return terms;
 }
 
 /// An accepted OrderMassCancelRequest, which is applied to the open orders in slices.

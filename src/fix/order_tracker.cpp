@@ -169,8 +169,11 @@ void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
   // No request has asked for such a Cancel: this adapter or its client library has sent it.
   const bool is_disconnect_cancel =
       report.reason == CancelReason::kUser && !order.get_open_quantity_limit();
+  const bool is_collared = report.reason == CancelReason::kReservePrice && order.terms.is_market();
   const char* reason_name =
-      get_cancel_reason_name(is_disconnect_cancel ? CancelReason::kSystem : report.reason);
+      is_collared
+          ? "market_collar"
+          : get_cancel_reason_name(is_disconnect_cancel ? CancelReason::kSystem : report.reason);
   const bool completes_reduction = report.reason == CancelReason::kUser &&
                                    order.has_pending_reduction() &&
                                    order.executed_quantity >= order.new_terms.quantity;

@@ -45,12 +45,11 @@ std::optional<ouch::ExecutionCursor> find_start_cursor(const std::deque<ouch::Ex
 /// Returns whether an order with `terms` could have had the execution `report`.
 bool is_possible_execution(const Order& order, const OrderTerms& terms,
                            const ouch::Executed& report) {
-  const auto price = static_cast<Price>(report.price);
   const Quantity open_quantity = &terms == &order.terms
                                      ? order.open_quantity
                                      : subtract_saturating(terms.quantity, order.executed_quantity);
   return report.quantity <= open_quantity &&
-         (is_buy(order.side) ? price <= terms.price : price >= terms.price) &&
+         ouch::is_within_limit(report.price, order.side, to_underlying(terms.price)) &&
          is_buy(report.order_side.value_or(order.side)) == is_buy(order.side) &&
          (!report.order_symbol || trim_text(*report.order_symbol) == order.symbol);
 }
@@ -118,7 +117,9 @@ void OrderTracker::on_restated_order(const ouch::Accepted& report) {
                                .price = report.price,
                                .time_in_force = report.time_in_force,
                                .capacity = report.capacity,
-                               .client_order_id = report.client_order_id};
+                               .cross = report.cross,
+                               .client_order_id = report.client_order_id,
+                               .post_only = report.post_only};
   recovery_->reconciliation.open_orders.emplace(
       report.order_id,
       RestatedOrder{entry, report.quantity, report.executed_quantity, report.order_reference});

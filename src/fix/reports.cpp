@@ -56,13 +56,15 @@ Message make_execution_report(const Order& order, ExecType type, Message fields)
                  {Tag::kOrdStatus, format_enum(get_reported_status(order))},
                  {Tag::kSymbol, order.symbol},
                  {Tag::kSide, format_side(order.side)},
-                 {Tag::kOrdType, "2"},
+                 {Tag::kOrdType, order.terms.is_market() ? "1" : "2"},
                  {Tag::kOrderQty, std::to_string(order.terms.quantity)},
-                 {Tag::kPrice, format_price(order.terms.price)},
                  {Tag::kTimeInForce, format_enum(order.terms.time_in_force)},
                  {Tag::kLeavesQty, std::to_string(order.open_quantity)},
                  {Tag::kCumQty, std::to_string(order.executed_quantity)},
                  {Tag::kAvgPx, format_average_price(order)}});
+  if (!order.terms.is_market()) {
+    fields.emplace(Tag::kPrice, format_price(order.terms.price));
+  }
   fields.insert(order.terms.echoed_fields.begin(), order.terms.echoed_fields.end());
   return fields;
 }
@@ -115,8 +117,9 @@ Message make_cancel_reject(const Message& request, Message echoed_fields,
   const bool is_cancel = request.at(Tag::kMsgType) == message_type::kOrderCancelRequest;
   const OrderStatus status = order ? get_reported_status(*order) : OrderStatus::kRejected;
   Message reject = std::move(echoed_fields);
-  reject.erase(Tag::kCurrency);  // The dictionary has neither in an OrderCancelReject.
-  reject.erase(Tag::kOrderCapacity);
+  for (const Tag tag : {Tag::kCurrency, Tag::kOrderCapacity, Tag::kExecInst, Tag::kMinQty}) {
+    reject.erase(tag);  // The dictionary has none of them in an OrderCancelReject.
+  }
   reject.insert({{Tag::kMsgType, message_type::kOrderCancelReject},
                  {Tag::kOrderId, order ? order->fix_order_id : kNoOrderId},
                  {Tag::kOrdStatus, format_enum(status)},
@@ -190,6 +193,10 @@ const char* get_cancel_reason_name(CancelReason reason) {
       return "reserve_price";
     case CancelReason::kPriceBand:
       return "price_band";
+    case CancelReason::kPostOnly:
+      return "post_only";
+    case CancelReason::kHalted:
+      return "halted";
   }
   return "unknown";
 }

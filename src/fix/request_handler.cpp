@@ -188,7 +188,11 @@ tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const
 OrderTerms RequestHandler::make_request_terms(const Message& request,
                                               const ouch::EnterOrder& entry) const {
   OrderTerms terms = make_terms(entry, request.at(Tag::kClOrdId));
-  terms.echoed_fields = select_echoed_fields(request);
+  terms.time_in_force = OrderDuration{get_field(request, Tag::kTimeInForce, "0").front()};
+  terms.echoed_fields.merge(select_echoed_fields(request));
+  if (entry.minimum_quantity != 0) {
+    copy_fields(request, {Tag::kMinQty}, terms.echoed_fields);
+  }
   terms.request_time = now_;
   return terms;
 }
@@ -269,7 +273,8 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
   OrderTerms terms = make_request_terms(request, *entry);
   const bool is_reduction = terms.price == order.terms.price &&
                             terms.time_in_force == order.terms.time_in_force &&
-                            terms.quantity <= order.terms.quantity;
+                            terms.is_post_only() == order.terms.is_post_only() &&
+                            entry->minimum_quantity == 0 && terms.quantity <= order.terms.quantity;
   // A replace that changes nothing is confirmed from the store alone.
   if (const auto availability = check_availability();
       !availability &&
@@ -284,7 +289,9 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
                                         .quantity = entry->quantity,
                                         .price = entry->price,
                                         .time_in_force = entry->time_in_force,
-                                        .client_order_id = get_ouch_client_order_id(order)});
+                                        .client_order_id = get_ouch_client_order_id(order),
+                                        .post_only = entry->post_only,
+                                        .minimum_quantity = entry->minimum_quantity});
              result || result.error() == SubmitError::kUnknownOrder) {
     // If the order has closed, the queued report of that will reject the replace.
     store_.advance_order_id();

@@ -21,7 +21,7 @@ constexpr SideCode kSideCodes[] = {
 // when or how the order executes or settles.
 
 /// The fields that the adapter acts on.
-constexpr int kInterpretedTags[] = {11, 37, 38, 40, 41, 44, 54, 55, 59, 528, 530};
+constexpr int kInterpretedTags[] = {11, 18, 37, 38, 40, 41, 44, 54, 55, 59, 110, 528, 530};
 
 /// References, descriptions of the parties and the instrument, and notes for brokers.
 constexpr int kInformationalTags[] = {21,  22,  23,  48,  58,  60,  66,  77,  106, 107, 140, 229,
@@ -35,7 +35,6 @@ constexpr NeutralValue kNeutralValues[] = {
     {78, "0"},              // NoAllocs.
     {81, "0"},              // ProcessCode: regular.
     {100, kAdapterCompId},  // ExDestination.
-    {110, "0"},             // MinQty.
     {114, "N"},             // LocateReqd.
     {121, "N"},             // ForexReq.
     {128, kAdapterCompId},  // DeliverToCompID.
@@ -80,8 +79,6 @@ std::optional<std::string> find_expected_value(Tag tag, const Message& request,
     case Tag::kCurrency:
     case Tag::kSettlCurrency:
       return expected_values.currency;
-    case Tag::kOrdType:
-      return "2";  // Limit.
     case Tag::kTradeDate:
       return request.at(Tag::kSendingTime).substr(0, std::string_view{"YYYYMMDD"}.size());
     case Tag::kSecurityId:
@@ -135,28 +132,38 @@ ParseResult<> parse_codes(const Message& request, ouch::EnterOrder& order) {
   if (side_code == std::end(kSideCodes)) {
     return make_rejection(kUnsupportedCharacteristic, "Side (54) '{}' is not 1, 2, 5 or 6", side);
   }
-  const std::string time_in_force = get_field(request, Tag::kTimeInForce, "0");
-  if (time_in_force != "0" && time_in_force != "3") {
-    return make_rejection(kUnsupportedCharacteristic, "TimeInForce (59) '{}' is not 0 or 3",
-                          time_in_force);
-  }
   const std::string capacity = get_field(request, Tag::kOrderCapacity, "A");
   if (capacity != "A" && capacity != "P" && capacity != "R") {
     return make_rejection(kUnsupportedCharacteristic, "OrderCapacity (528) '{}' is not A, P or R",
                           capacity);
   }
   order.side = side_code->second;
-  order.time_in_force = TimeInForce{time_in_force.front()};
   order.capacity = capacity.front();
   return {};
 }
 
-ParseResult<> parse_amounts(const Message& request, ouch::EnterOrder& order) {
-  const std::string quantity_text = get_field(request, Tag::kOrderQty);
-  const std::int64_t units = parse_money(normalize_decimal(quantity_text)).value_or(Money{}).units;
-  if (units <= 0 || units % kUnitsPerCurrency != 0 || units / kUnitsPerCurrency > kMaxQuantity) {
-    return make_rejection(kIncorrectQuantity, "OrderQty (38) '{}' is not an integer from 1 to {}",
-                          quantity_text, kMaxQuantity);
+ParseResult<Quantity> parse_quantity(const Message& request, Tag tag, Quantity min_quantity,
+                                     Quantity max_quantity) {
+  const std::string text = get_field(request, tag, min_quantity == 0 ? "0" : "");
+  const std::int64_t units = parse_money(normalize_decimal(text)).value_or(Money{-1}).units;
+  if (units < min_quantity * kUnitsPerCurrency || units % kUnitsPerCurrency != 0 ||
+      units / kUnitsPerCurrency > max_quantity) {
+    return make_rejection(kIncorrectQuantity, "{} '{}' is not an integer from {} to {}",
+                          describe_tag(tag), text, min_quantity, max_quantity);
+  }
+  return static_cast<Quantity>(units / kUnitsPerCurrency);
+}
+
+ParseResult<ouch::RawPrice> parse_order_price(const Message& request) {
+  const std::string type = get_field(request, Tag::kOrdType);
+  if (type == "1" && request.contains(Tag::kPrice)) {
+    return make_rejection(kUnsupportedCharacteristic, "OrdType (40) 1 takes no Price (44)");
+  }
+  if (type == "1") {
+    return ouch::kMarketPrice;
+  }
+  if (type != "2") {
+    return make_rejection(kUnsupportedCharacteristic, "OrdType (40) '{}' is not 1 or 2", type);
   }
   const std::string price_text = get_field(request, Tag::kPrice);
   const Price price = parse_price(normalize_decimal(price_text)).value_or(Price{});
@@ -164,8 +171,47 @@ ParseResult<> parse_amounts(const Message& request, ouch::EnterOrder& order) {
     return make_rejection(kOther, "Price (44) '{}' is not a multiple of 0.0001 from 0.0001 to {}",
                           price_text, format_price(kMaxPrice));
   }
-  order.quantity = units / kUnitsPerCurrency;
-  order.price = to_underlying(price);
+  return to_underlying(price);
+}
+
+ParseResult<> parse_amounts(const Message& request, ouch::EnterOrder& order) {
+  const auto quantity = parse_quantity(request, Tag::kOrderQty, 1, kMaxQuantity);
+  KESTREL_RETURN_IF_ERROR(quantity);
+  const auto minimum_quantity = parse_quantity(request, Tag::kMinQty, 0, *quantity);
+  KESTREL_RETURN_IF_ERROR(minimum_quantity);
+  const auto price = parse_order_price(request);
+  KESTREL_RETURN_IF_ERROR(price);
+  order.quantity = *quantity;
+  order.minimum_quantity = *minimum_quantity > 1 ? *minimum_quantity : 0;
+  order.price = *price;
+  return {};
+}
+
+/// The amounts of `order` are set.
+ParseResult<> parse_conditions(const Message& request, ouch::EnterOrder& order) {
+  const std::string code = get_field(request, Tag::kTimeInForce, "0");
+  if (code != "0" && code != "3" && code != "4") {
+    return make_rejection(kUnsupportedCharacteristic, "TimeInForce (59) '{}' is not 0, 3 or 4",
+                          code);
+  }
+  const OrderDuration duration{code.front()};
+  if (duration == OrderDuration::kImmediateOrCancel || duration == OrderDuration::kFillOrKill) {
+    order.time_in_force = TimeInForce::kImmediateOrCancel;
+  } else if (order.minimum_quantity != 0) {
+    return make_rejection(kUnsupportedCharacteristic, "MinQty (110) needs TimeInForce (59) 3 or 4");
+  }
+  if (duration == OrderDuration::kFillOrKill) {
+    order.minimum_quantity = order.quantity;
+  }
+  if (const auto field = request.find(Tag::kExecInst); field != request.end()) {
+    if (field->second != kParticipateDoNotInitiate || duration != OrderDuration::kDay ||
+        ouch::is_market_price(order.price)) {
+      return make_rejection(kUnsupportedCharacteristic,
+                            "ExecInst (18) is '{}'; only '6' on a day limit order is supported",
+                            field->second);
+    }
+    order.post_only = ouch::kPostOnly;
+  }
   return {};
 }
 
@@ -200,6 +246,7 @@ ParseResult<ouch::EnterOrder> parse_order(const Message& request,
   KESTREL_RETURN_IF_ERROR(check_fields(request, expected_values));
   KESTREL_RETURN_IF_ERROR(parse_codes(request, order));
   KESTREL_RETURN_IF_ERROR(parse_amounts(request, order));
+  KESTREL_RETURN_IF_ERROR(parse_conditions(request, order));
   return order;
 }
 

@@ -37,10 +37,11 @@ struct ClientRequest {
   OrderId order_id{};
   OrderId original_order_id{};  // kReplace
   Quantity quantity = 0;        // For kCancel and kModify, the open quantity to leave.
-  Price price{};
+  Price price{};                // Has no meaning for a market order.
   Symbol symbol{};
   OrderAttributes attributes;
-  PaddedText<4> firm{};  // kMassCancel echoes it.
+  PaddedText<4> firm{};           // kMassCancel echoes it.
+  Quantity minimum_quantity = 0;  // 0 for none.
 
   /// An Enter or Replace then gets kUnavailable, once it is known not to be a resend.
   void refuse_order() {
@@ -76,7 +77,7 @@ struct ClientReport {
   bool is_restated = false;        // The order or execution precedes the session.
   bool is_of_current_day = false;  // Of a restated execution.
   Side side{};
-  TimeInForce time_in_force{};
+  ExecutionPolicy policy;
   std::uint16_t code = 0;
   WallTime time;
   OrderId order_id{};
@@ -88,6 +89,7 @@ struct ClientReport {
   Symbol symbol{};
   std::uint32_t execution_day = 0;     // See ouch::Executed.
   std::uint8_t cursor_generation = 0;  // Likewise.
+  Quantity minimum_quantity = 0;
   std::uint64_t reference = 0;
   OrderAttributes attributes;
   Epoch account_epoch{};  // See ouch::Executed.

@@ -16,8 +16,8 @@ enum class EventPosition : std::uint8_t { kAlone, kFirst, kLast, kAny };
 EventPosition classify_event(const StreamEvent& event, const StreamEvent* previous_event) {
   switch (event.type) {
     case kTradeReport:
-      return event.get_body<TradeReport>().liquidity == Liquidity::kAdded ? EventPosition::kFirst
-                                                                          : EventPosition::kLast;
+      return is_maker_report(event.get_body<TradeReport>().liquidity) ? EventPosition::kFirst
+                                                                      : EventPosition::kLast;
     case kMarketChanged:
       return event.get_body<MarketState>().phase == MarketPhase::kOpen ? EventPosition::kLast
                                                                        : EventPosition::kAlone;
@@ -38,6 +38,9 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kAccountReinstated:
     case kMassCancelOrdered:
     case kKillConfirmed:
+    case kTradingAction:
+    case kInstrumentStatus:
+    case kTradingRulesChanged:
       return EventPosition::kAlone;
     // Imports, logins and the start of a day have any number of these.
     case kAccountCreated:
@@ -61,7 +64,8 @@ bool is_requested(const StreamEvent& event) {
     return event.get_body<MarketState>().phase != MarketPhase::kClosed;
   }
   return event.type != kTradeReport && event.type != kEpochGranted &&
-         event.type != kKillConfirmed && event.type != kCreditRetained;
+         event.type != kKillConfirmed && event.type != kCreditRetained &&
+         event.type != kInstrumentStatus;
 }
 
 /// Exact for an action whose event has all of its arguments. For another, such as an import, the

@@ -318,7 +318,7 @@ void append_rows(const Genesis& genesis, std::span<const Trade> trades, std::str
                                .price = trade.price,
                                .instrument_id = trade.instrument_id,
                                .side = is_maker ? trade.maker_side : trade.taker_side,
-                               .liquidity = is_maker ? Liquidity::kAdded : Liquidity::kRemoved};
+                               .liquidity = select_liquidity(trade.cross, is_maker)};
       formatter.append_row(make_event(EventType::kTradeReport, party.account_id, report), rows);
     }
   }

@@ -185,6 +185,11 @@ EngineMask AdminActions::select_engines(const StreamEvent& event) const {
       return 0;
     case EngineRouting::kInstrumentEngine:
       return EngineMask{1} << to_underlying(event.get_body<Instrument>().engine_id);
+    case EngineRouting::kScopeEngines:
+      if (const auto scope = event.get_body<TradingScope>(); !scope.is_market()) {
+        return EngineMask{1} << to_underlying(scope.engine_id);
+      }
+      break;
     case EngineRouting::kAllEngines:
     case EngineRouting::kControl:
       break;

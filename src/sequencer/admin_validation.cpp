@@ -97,6 +97,9 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:
     case EventType::kNextBalanceSet:
@@ -244,6 +247,9 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return complete_next_balance(event, state);
     case EventType::kFirmChanged:
       return complete_firm_change(event, state);
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
     case EventType::kCreditRetained:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:

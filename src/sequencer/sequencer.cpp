@@ -171,6 +171,10 @@ void Sequencer::on_message(NodeId gateway, const WithdrawalDecision& decision) {
   admin_.on_withdrawal_decision(gateway, decision);
 }
 
+void Sequencer::on_message(NodeId /*engine*/, const StatusReport& report) {
+  state_.publish_event(make_event(EventType::kInstrumentStatus, kNoAccount, report.status));
+}
+
 void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {
   if (engine.index < state_.get_market().engine_count) {
     admin_.on_command_applied(engine, confirmation.sequence);
@@ -182,8 +186,8 @@ void Sequencer::on_message(NodeId engine, const UsageReport& report) {
 }
 
 void Sequencer::on_trade(const Trade& trade) {
-  add_report(trade, trade.maker, trade.maker_side, Liquidity::kAdded);
-  add_report(trade, trade.taker, trade.taker_side, Liquidity::kRemoved);
+  add_report(trade, trade.maker, trade.maker_side, /*is_maker=*/true);
+  add_report(trade, trade.taker, trade.taker_side, /*is_maker=*/false);
   if (reports_.size() == reports_.capacity()) {
     publish_reports();
   }
@@ -191,10 +195,9 @@ void Sequencer::on_trade(const Trade& trade) {
 
 [[gnu::always_inline]] inline void Sequencer::add_report(const Trade& trade,
                                                          const TradeParty& party, Side side,
-                                                         Liquidity liquidity) {
+                                                         bool is_maker) {
   state_.get_ledgers().prefetch_account(party.account_id);
-  const bool has_chain =
-      liquidity == Liquidity::kAdded ? trade.has_maker_chain : trade.has_taker_chain;
+  const bool has_chain = is_maker ? trade.has_maker_chain : trade.has_taker_chain;
   // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
   StreamEvent& event = reports_.emplace_back();
   event.account_id = party.account_id;
@@ -208,7 +211,7 @@ void Sequencer::on_trade(const Trade& trade) {
                   .reserve_price = has_chain ? trade.price : party.reserve_price,
                   .instrument_id = trade.instrument_id,
                   .side = side,
-                  .liquidity = liquidity,
+                  .liquidity = select_liquidity(trade.cross, is_maker),
                   .chain_quantity = has_chain ? to_underlying(party.reserve_price) : 0};
 }
 

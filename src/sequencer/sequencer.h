@@ -54,10 +54,11 @@ class Sequencer final : public Service {
   void on_message(NodeId gateway, const TokenAcquireRequest& request);
   void on_message(NodeId gateway, const WithdrawalDecision& decision);
   void on_message(NodeId engine, const CommandApplied& confirmation);
+  void on_message(NodeId engine, const StatusReport& report);
   void on_message(NodeId engine, const UsageReport& report);
   void on_message(NodeId /*engine*/, const Trade& trade) { on_trade(trade); }
   void on_trade(const Trade& trade);
-  void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
+  void add_report(const Trade& trade, const TradeParty& party, Side side, bool is_maker);
   void publish_reports();
 
   ChannelTable& channels_;

@@ -76,6 +76,9 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:
     case EventType::kNextBalanceSet:

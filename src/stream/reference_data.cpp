@@ -47,6 +47,9 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:
     case EventType::kMarketChanged:
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
       break;
   }
   return {event.type, {}, 0};
@@ -90,6 +93,9 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kCreditRetained:
       risk_settings_.apply_event(event);
       break;
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:

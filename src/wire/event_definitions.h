@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "wire/stream_event.h"
+#include "wire/trading_events.h"
 
 // The table of stream events. A new EventType fails to compile here, and then in each switch or
 // overload set that has to handle it. A switch over EventType therefore has no default label.
@@ -20,6 +21,7 @@ enum class EventScope : std::uint8_t {
 enum class EngineRouting : std::uint8_t {
   kNone,
   kInstrumentEngine,
+  kScopeEngines,  // Those of the TradingScope with which the body starts.
   kAllEngines,
   kControl,  // All engines. It invalidates the account's earlier approvals and withdrawal
              // decisions.
@@ -94,6 +96,15 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
     case EventType::kMarketChanged:
       return visitor(
           EventDefinition<MarketState>{{"market_changed", kReference, kAllEngines, kAdmin}});
+    case EventType::kTradingAction:
+      return visitor(
+          EventDefinition<TradingAction>{{"trading_action", kReference, kScopeEngines, kAdmin}});
+    case EventType::kInstrumentStatus:
+      return visitor(
+          EventDefinition<InstrumentStatus>{{"instrument_status", kReference, kNone, kSequencer}});
+    case EventType::kTradingRulesChanged:
+      return visitor(EventDefinition<TradingRulesChange>{
+          {"trading_rules_changed", kReference, kScopeEngines, kAdmin}});
     case EventType::kBalanceSet:
       return visitor(EventDefinition<BalanceChange>{{"balance_set", kAccount, kControl, kAdmin}});
     case EventType::kExposureModeSet:

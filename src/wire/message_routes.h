@@ -38,10 +38,11 @@ struct MessageList {
 using GatewayToEngine =
     MessageList<EnterRequest, CancelRequest, ReplaceRequest, Stamp, ModifyRequest,
                 MassCancelRequest, FenceRequest, RateLimitUpdate, DayRequest, CredentialRequest,
-                OrderIdRequest, SupersededEnterRequest>;
+                OrderIdRequest, ExtendedEnterRequest, ExtendedReplaceRequest,
+                SupersededEnterRequest>;
 using SequencerToEngine = MessageList<EngineCommand, FirmControl>;
 
-using EngineToSequencer = MessageList<Trade, CommandApplied, UsageReport>;
+using EngineToSequencer = MessageList<Trade, CommandApplied, StatusReport, UsageReport>;
 using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;

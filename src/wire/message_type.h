@@ -66,6 +66,11 @@ enum class MessageType : std::uint8_t {
   kActionTimeReply,
   kAuditRowPart,
   kAuditRowRelease,
+  // Gateway to engine.
+  kExtendedEnterRequest = 48,
+  kExtendedReplaceRequest = 49,
+  // Engine to sequencer.
+  kStatusReport = 72,
   kUsageReport = 88,  // Engine to sequencer.
   kFirmControl = 89,  // Sequencer to engine.
 };

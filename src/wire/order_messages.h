@@ -135,6 +135,26 @@ struct ReplaceRequest {
 };
 static_assert(sizeof(ReplaceRequest) == 56);
 
+/// An Enter or Replace with terms that few orders have, so that the other orders do not grow.
+template <typename Request, MessageType Type>
+struct ExtendedRequest : Request {
+  constexpr ExtendedRequest() { this->type = Type; }
+  constexpr ExtendedRequest(const Request& request, Quantity minimum)
+      : Request{request}, minimum_quantity{minimum} {
+    this->type = Type;
+  }
+
+  /// The order executes at least this quantity on arrival, or nothing. It is immediate or cancel.
+  /// For a Replace, a lower open quantity is the minimum instead.
+  Quantity minimum_quantity = 0;
+  std::uint32_t reserved = 0;  // An engine rejects any other value.
+};
+
+using ExtendedEnterRequest = ExtendedRequest<EnterRequest, MessageType::kExtendedEnterRequest>;
+using ExtendedReplaceRequest =
+    ExtendedRequest<ReplaceRequest, MessageType::kExtendedReplaceRequest>;
+static_assert(sizeof(ExtendedEnterRequest) == 48 && sizeof(ExtendedReplaceRequest) == 64);
+
 struct CancelRequest {
   MessageType type = MessageType::kCancelRequest;
   CancelReason reason = CancelReason::kUser;
@@ -253,6 +273,9 @@ enum class Outcome : std::uint8_t {
   kRejected,  // code is the RejectReason. Any request, a fence too, can get kStaleEpoch.
   kIgnored,   // The request changed nothing, or a mass cancel has finished.
   kModified,  // quantity now open; code is the Side.
+  /// A sell that awaits an auction, or has outlasted one, now reserves price for each open share.
+  /// Until then, a resting order reserves its limit. No client gets a report.
+  kReserved,
 };
 
 /// A committed change to an order. It has the epoch of the account's current fence and goes to
@@ -288,6 +311,10 @@ consteval bool check_any_bytes_are_valid<EnterRequest>() {
   return true;
 }
 template <>
+consteval bool check_any_bytes_are_valid<ExtendedEnterRequest>() {
+  return true;
+}
+template <>
 consteval bool check_any_bytes_are_valid<OrderResponse>() {
   return true;
 }
@@ -300,12 +327,18 @@ struct OpenOrder {
   AccountId account_id{};
   Epoch epoch{};
   OrderId order_id{};
-  Quantity open_quantity = 0;
-  Quantity executed_quantity = 0;  // Of its replace chain.
-  Price price{};                   // Also its reserve price.
+  Quantity open_quantity : 24 = 0;
+  std::uint32_t policy_bits : 8 = 0;  // Of its ExecutionPolicy.
+  Quantity executed_quantity = 0;     // Of its replace chain.
+  Price price{};                      // Also its reserve price, unless Outcome::kReserved follows.
   std::uint64_t order_reference = 0;
   OrderAttributes attributes;
 };
+
+template <>
+consteval bool check_any_bytes_are_valid<OpenOrder>() {
+  return true;
+}
 
 /// The account's counters at one engine, at the log position of the fence.
 struct FenceReply {

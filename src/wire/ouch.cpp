@@ -94,6 +94,8 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "invalid_side";
     case RejectReason::kAccountNotAuthorized:
       return "account_not_authorized";
+    case RejectReason::kInvalidMinimumQuantity:
+      return "invalid_minimum_quantity";
     case RejectReason::kInvalidQuantity:
       return "invalid_quantity";
     case RejectReason::kInvalidCross:
@@ -148,6 +150,10 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "expired";
     case RejectReason::kStaleControl:
       return "stale_control";
+    case RejectReason::kCallInProgress:
+      return "call_in_progress";
+    case RejectReason::kCrossInProgress:
+      return "cross_in_progress";
     case RejectReason::kOutcomeUnknown:
       return "outcome_unknown";
   }

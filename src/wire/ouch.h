@@ -34,8 +34,8 @@ concept ReportMessage = requires(Message message) { message.timestamp; };
 template <typename Message>
 inline constexpr std::size_t kMaxPacketSize =
     requires(Message message) { message.execution_cursor; } ? soup::kMaxPacketSize
-    : requires(Message message) { message.execution_time; } ? 96
-    : requires(Message message) { message.commit_time; }    ? 88
+    : requires(Message message) { message.execution_time; } ? 104
+    : requires(Message message) { message.post_only; }      ? 104
                                                             : 80;
 
 namespace detail {

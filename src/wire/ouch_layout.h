@@ -80,6 +80,14 @@ struct Layout<SystemEvent> : LayoutConstants<'S', 10, Appendage::kOmittedIfEmpty
 };
 
 template <>
+struct Layout<TradingStatus> : LayoutConstants<'H', 27, Appendage::kOmittedIfEmpty> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.symbol, message.state, message.cross,
+                    message.auction_price);
+  }
+};
+
+template <>
 struct Layout<Accepted> : LayoutConstants<'A', 62, Appendage::kRequired> {
   static auto get_fields(auto& message) {
     return std::tie(message.timestamp, message.order_id, message.side, message.quantity,

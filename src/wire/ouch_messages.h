@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <variant>
 
 #include "core/ids.h"
@@ -27,13 +28,43 @@ inline constexpr Firm kBlankFirm = *pad_text<Firm>("");
 inline constexpr Symbol kBlankSymbol = *pad_text<Symbol>("");
 inline constexpr ClientOrderId kBlankClientOrderId = *pad_text<ClientOrderId>("");
 
+inline constexpr char kPostOnly = 'P';
+
+/// Either price makes a market order. A report has the second one for an order with a cross.
+inline constexpr RawPrice kMarketPrice = 2'000'000'000;
+inline constexpr RawPrice kCrossMarketPrice = 0x7FFFFFFF;
+
+[[nodiscard]] constexpr bool is_market_price(RawPrice price) {
+  return price == kMarketPrice || price == kCrossMarketPrice;
+}
+[[nodiscard]] constexpr bool is_same_price(RawPrice left, RawPrice right) {
+  return left == right || (is_market_price(left) && is_market_price(right));
+}
+/// Returns whether an order with `side` and `limit` can execute at `price`.
+[[nodiscard]] constexpr bool is_within_limit(RawPrice price, Side side, RawPrice limit) {
+  return is_market_price(limit) || (is_buy(side) ? price <= limit : price >= limit);
+}
+
+inline constexpr std::string_view kCrossCodes = "NOCH";  // Indexed by CrossType.
+
+[[nodiscard]] constexpr char get_cross_code(CrossType cross) {
+  return kCrossCodes[static_cast<std::size_t>(cross)];
+}
+
+enum class TradingState : char {
+  kTrading = 'T',
+  kHalted = 'H',
+  kCall = 'Q',
+  kVolatilityCall = 'P',
+  kClosed = 'C',  // By a closing auction, or by the end of the day during a call.
+};
+
 enum class OrderState : char { kLive = 'L', kDead = 'D' };
 enum class EventCode : char { kStartOfDay = 'S', kEndOfDay = 'E' };
 
 enum class OptionTag : std::uint8_t {
   // These are supported only with a value that changes nothing.
   kFirm = 2,
-  kMinQuantity = 3,
   kCustomerType = 4,
   kMaxFloor = 5,
   kPriceType = 6,
@@ -41,7 +72,6 @@ enum class OptionTag : std::uint8_t {
   kDiscretionPrice = 9,
   kDiscretionPriceType = 10,
   kDiscretionPegOffset = 11,
-  kPostOnly = 12,
   kRandomReserves = 13,
   kRoute = 14,
   kExpireTime = 15,
@@ -53,6 +83,8 @@ enum class OptionTag : std::uint8_t {
   kSelfMatchStrategy = 29,
   kSelfMatchGroup = 30,
   // Supported.
+  kMinQuantity = 3,
+  kPostOnly = 12,
   kSide = 27,
   kUserRefIndex = 28,
   // Kestrel extensions.
@@ -69,6 +101,7 @@ enum class OptionTag : std::uint8_t {
   kTradingDay = 110,
   kCurrentDay = 111,
   kCancelOnDisconnect = 112,
+  kAuctionBuy = 113,
   kSymbol = 120,
   kExecutionTime = 121,
   kDayStartTime = 122,
@@ -108,6 +141,8 @@ struct EnterOrder {
   std::optional<OptionTag> unsupported_option;
   bool requests_commit_time = false;
   std::uint32_t expected_day = 0;  // Unless 0, the order is rejected on any other trading day.
+  std::optional<char> post_only;   // kPostOnly, or 'N'.
+  Quantity minimum_quantity = 0;
 
   bool operator==(const EnterOrder&) const = default;
 };
@@ -124,6 +159,8 @@ struct ReplaceOrder {
   std::uint8_t account_index = 0;
   std::optional<OptionTag> unsupported_option;
   std::optional<Side> unchanged_side;  // If present, it must be the original order's.
+  std::optional<char> post_only;       // kPostOnly, or 'N'.
+  Quantity minimum_quantity = 0;
 
   bool operator==(const ReplaceOrder&) const = default;
 };
@@ -212,6 +249,8 @@ struct Accepted {
   Quantity executed_quantity = 0;  // Of the replace chain; only if `is_restated`.
   /// If the order requested it and is not restated. Nanoseconds since the Unix epoch.
   std::uint64_t commit_time = 0;
+  std::optional<char> post_only;  // kPostOnly, or 'N'.
+  Quantity minimum_quantity = 0;
 
   bool operator==(const Accepted&) const = default;
 };
@@ -233,6 +272,8 @@ struct Replaced {
   OrderState state = OrderState::kLive;
   ClientOrderId client_order_id = kBlankClientOrderId;
   std::uint8_t account_index = 0;
+  std::optional<char> post_only;  // kPostOnly, or 'N'.
+  Quantity minimum_quantity = 0;
 
   bool operator==(const Replaced&) const = default;
 };
@@ -275,8 +316,18 @@ struct Executed {
   std::optional<Epoch> account_epoch;  // When the trade was sequenced, if the gateway knows it.
   /// The index of its generation among the kept ones, as an ExecutionCursor numbers them.
   std::optional<std::uint8_t> cursor_generation;
+  bool is_auction_buy = false;  // Both sides of an auction's match have the same `liquidity`.
 
   bool operator==(const Executed&) const = default;
+
+  /// Returns a value that differs between the two reports of a match, as on the trade stream.
+  [[nodiscard]] Liquidity get_sided_liquidity() const {
+    return Liquidity{static_cast<char>(static_cast<char>(liquidity) | (is_auction_buy ? ' ' : 0))};
+  }
+  void set_sided_liquidity(Liquidity value) {
+    is_auction_buy = (static_cast<char>(value) & ' ') != 0;
+    liquidity = Liquidity{static_cast<char>(static_cast<char>(value) & ~' ')};
+  }
 };
 
 struct Rejected {
@@ -332,9 +383,20 @@ struct AccountQueryResponse {
   bool operator==(const AccountQueryResponse&) const = default;
 };
 
+/// A Kestrel extension, which only a session that has asked for it gets.
+struct TradingStatus {
+  Timestamp timestamp = 0;
+  Symbol symbol = kBlankSymbol;  // Blank ends the list of the instruments that are not kTrading.
+  TradingState state = TradingState::kTrading;
+  char cross = 'N';            // Of a call.
+  RawPrice auction_price = 0;  // Of the newest auction; with kClosed, the official closing price.
+
+  bool operator==(const TradingStatus&) const = default;
+};
+
 using Request = std::variant<EnterOrder, CancelOrder, ReplaceOrder, MassCancel, AccountQuery,
                              ModifyOrder, DisableOrderEntry, EnableOrderEntry>;
 using Report = std::variant<Accepted, Executed, Canceled, Replaced, Rejected, MassCancelResponse,
-                            AccountQueryResponse, SystemEvent, Modified>;
+                            AccountQueryResponse, SystemEvent, Modified, TradingStatus>;
 
 }  // namespace kestrel::ouch

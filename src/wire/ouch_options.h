@@ -30,6 +30,13 @@ void visit_options(auto& message, auto&& visitor) {
     visitor(OptionTag::kExecutionTime, message.execution_time);
     visitor(OptionTag::kCursorGeneration, message.cursor_generation);
   }
+  if constexpr (requires { message.is_auction_buy; }) {
+    visitor(OptionTag::kAuctionBuy, message.is_auction_buy);
+  }
+  if constexpr (requires { message.post_only; }) {
+    visitor(OptionTag::kPostOnly, message.post_only);
+    visitor(OptionTag::kMinQuantity, message.minimum_quantity);
+  }
   if constexpr (requires { message.executed_quantity; }) {
     visitor(OptionTag::kExecutedQuantity, message.executed_quantity);
   }

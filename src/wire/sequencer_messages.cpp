@@ -53,6 +53,10 @@ const char* describe_status(RequestStatus status) {
       return "the login already has the account";
     case RequestStatus::kConflict:
       return "another login has taken the account meanwhile";
+    case RequestStatus::kNotInCall:
+      return "no call is in progress";
+    case RequestStatus::kTradingHalted:
+      return "an auction cannot execute during a halt";
     case RequestStatus::kSuperseded:
       return "a later action may have changed the same setting, so this one was not applied";
     case RequestStatus::kGenerationTooOld:

@@ -9,6 +9,7 @@
 #include "core/flag.h"
 #include "wire/message_type.h"
 #include "wire/stream_event.h"
+#include "wire/trading_events.h"
 
 // Messages on the sequencer's channels to engines, gateways and admin nodes.
 
@@ -28,7 +29,7 @@ struct Trade {
   Side taker_side{};
   Flag has_maker_chain = false;
   Flag has_taker_chain = false;
-  std::uint8_t padding = 0;
+  CrossType cross{};  // In an auction, the maker is the seller.
   InstrumentId instrument_id{};
   MatchNumber match_number{};
   WallTime time;
@@ -81,6 +82,12 @@ struct FirmControl {
   [[nodiscard]] std::span<const AccountId> get_account_ids() const {
     return std::span{account_ids}.first(std::min<std::size_t>(account_count, account_ids.size()));
   }
+};
+
+struct StatusReport {
+  MessageType type = MessageType::kStatusReport;
+  std::array<std::uint8_t, 7> padding{};
+  InstrumentStatus status;
 };
 
 /// Returns a description of `status` for error messages.

@@ -70,6 +70,8 @@ struct LoginRequest {
 /// The text of a client's debug packet that requests a Rejected for each account that moves. Every
 /// gateway accepts a debug packet, whereas it rejects a query with an option that it does not know.
 inline constexpr std::string_view kReportMovesText = "report_moves";
+/// Requests ouch::TradingStatus for the rest of the session.
+inline constexpr std::string_view kReportStatusText = "report_status";
 /// A debug packet behind a Login Request that requests Server Heartbeats while the login waits.
 /// Other clients may take the first packet for the answer.
 inline constexpr std::string_view kReportWaitsText = "report_waits";

@@ -35,6 +35,9 @@ enum class EventType : std::uint8_t {
   kCredentialChanged,
   kAccountBound,
   kMarketChanged,  // An open extends the body to MarketOpen.
+  kTradingAction = 76,
+  kInstrumentStatus = 77,
+  kTradingRulesChanged = 78,
   kPositionLimitSet = 84,
   kInstrumentLimitsSet = 85,
   kNextBalanceSet = 86,

@@ -16,9 +16,11 @@ void ClientView::on_cancel_sent(OrderId order_id, Quantity quantity) {
 
 void ClientView::on_acknowledged(const auto& report) {
   const TrueOrder* const true_order = account_.find_order(report.order_id, report.client_order_id);
-  const bool is_committed = true_order != nullptr &&
-                            true_order->accepted_quantity == report.quantity &&
-                            std::cmp_equal(true_order->price, report.price);
+  const bool is_committed =
+      true_order != nullptr && true_order->accepted_quantity == report.quantity &&
+      (true_order->policy.is_market() ? ouch::is_market_price(report.price)
+                                      : std::cmp_equal(true_order->price, report.price)) &&
+      true_order->policy.is_post_only() == (report.post_only == ouch::kPostOnly);
   checks_.require(is_committed, Check::kDurableAck,
                   "order {} of account {} was acked ({} at {}), but no engine has committed that",
                   report.order_id, account_id_, report.quantity, report.price);
@@ -129,6 +131,10 @@ void ClientView::on_order_resolved(const OrderResolution& resolution, Epoch prio
     orders_.erase(terms.order_id);
     return;
   }
+  checks_.require(true_order == nullptr ||
+                      true_order->policy.is_post_only() == (terms.post_only == ouch::kPostOnly),
+                  Check::kDurableAck, "order {} of account {} was restated with another PostOnly",
+                  terms.order_id, account_id_);
   Order& order = orders_[terms.order_id];
   order.client_order_id = terms.client_order_id;
   order.is_answered = true;

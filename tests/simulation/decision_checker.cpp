@@ -77,10 +77,10 @@ void DecisionChecker::on_sequencer_message(Bytes message) {
 
 void DecisionChecker::on_queued_message(Bytes message) {
   const MessageType type = get_message_type(message);
-  if (type == MessageType::kEnterRequest) {
+  if (type == MessageType::kEnterRequest || type == MessageType::kExtendedEnterRequest) {
     const auto request = load_value<EnterRequest>(message);
     check_order_approval(request, request.instrument_id);
-  } else if (type == MessageType::kReplaceRequest) {
+  } else if (type == MessageType::kReplaceRequest || type == MessageType::kExtendedReplaceRequest) {
     const auto request = load_value<ReplaceRequest>(message);
     const auto original = approved_instruments_.find(
         {request.account_id, expand_epoch(truth_, request.epoch), request.original_order_id});

@@ -13,6 +13,7 @@
 #include "simulation/environment.h"
 #include "simulation/login_checker.h"
 #include "wire/admin_messages.h"
+#include "wire/execution_policy.h"
 #include "wire/stream_event.h"
 
 namespace kestrel::simulation {
@@ -34,6 +35,7 @@ struct TrueOrder {
   Quantity chain_executed_quantity = 0;  // Includes the orders that it replaced.
   WallTime entry_time;
   Quantity executed_quantity = 0;
+  ExecutionPolicy policy;  // With a market order, `price` is only what it reserves.
 };
 
 /// One side of a match.

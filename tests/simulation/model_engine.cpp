@@ -43,6 +43,10 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return admit_request<EnterRequest>(gateway_id, message);
     case MessageType::kReplaceRequest:
       return admit_request<ReplaceRequest>(gateway_id, message);
+    case MessageType::kExtendedEnterRequest:
+      return admit_request<ExtendedEnterRequest>(gateway_id, message);
+    case MessageType::kExtendedReplaceRequest:
+      return admit_request<ExtendedReplaceRequest>(gateway_id, message);
     case MessageType::kCancelRequest:
       return admit_request<CancelRequest>(gateway_id, message);
     case MessageType::kModifyRequest:
@@ -120,7 +124,8 @@ bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id)
   if (!is_market_open_ || entry == instruments_.end() || entry->second.is_halted) {
     return false;
   }
-  return entry->second.lower_band <= request.price && request.price <= entry->second.upper_band;
+  return request.policy.is_market() ||
+         (entry->second.lower_band <= request.price && request.price <= entry->second.upper_band);
 }
 
 /// Does not trust the stamp: the order must obey this engine's newest control, or a later one.
@@ -165,7 +170,9 @@ void ModelEngine::check_position(const TrueOrder& order) {
   }
 }
 
-void ModelEngine::accept_order(TrueOrder terms, const auto& request, const TrueOrder& original) {
+void ModelEngine::accept_order(TrueOrder terms, const auto& request, Quantity minimum_quantity,
+                               const TrueOrder& original) {
+  terms.policy = request.policy;
   terms.account_id = request.account_id;
   terms.order_id = request.order_id;
   terms.client_order_id = request.attributes.client_order_id;
@@ -200,24 +207,26 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request, const TrueO
   if (order.open_quantity > original.open_quantity) {
     check_position(order);
   }
-  const bool may_rest = match_order(order, reserve_price, request.self_trade_prevention);
-  if (!may_rest || request.policy == ExecutionPolicy::make_immediate_or_cancel()) {
+  const bool may_rest = match_order(
+      order, plan_sweep(order, reserve_price, request.self_trade_prevention), minimum_quantity);
+  if (!may_rest || request.policy.is_market() ||
+      request.policy.get_time_in_force() != TimeInForce::kDay) {
     cancel_order(order);
   } else if (order.open_quantity > 0) {
     resting_orders_.push_back(&order);
   }
 }
 
-void ModelEngine::on_request(const EnterRequest& request) {
+void ModelEngine::on_request(const EnterRequest& request, Quantity minimum_quantity) {
   if (is_acceptable(request, request.instrument_id)) {
     accept_order({.instrument_id = request.instrument_id,
                   .side = unpack_side(request.side),
                   .accepted_quantity = request.quantity},
-                 request);
+                 request, minimum_quantity);
   }
 }
 
-void ModelEngine::on_request(const ReplaceRequest& request) {
+void ModelEngine::on_request(const ReplaceRequest& request, Quantity minimum_quantity) {
   TrueOrder* const original = find_resting_order(request.account_id, request.original_order_id);
   if (original == nullptr || !is_acceptable(request, original->instrument_id)) {
     return;
@@ -235,7 +244,7 @@ void ModelEngine::on_request(const ReplaceRequest& request) {
                 .side = original->side,
                 .accepted_quantity = quantity,
                 .chain_executed_quantity = original->chain_executed_quantity},
-               request, replaced_order);
+               request, minimum_quantity, replaced_order);
 }
 
 void ModelEngine::on_request(const CancelRequest& request) {
@@ -313,21 +322,51 @@ void ModelEngine::raise_fence(AccountId account_id, const Fence& fence) {
   }
 }
 
-bool ModelEngine::match_order(TrueOrder& taker, std::int64_t reserve_price,
-                              SelfTradePrevention prevention) {
-  while (TrueOrder* const maker = taker.open_quantity > 0 ? find_best_maker(taker) : nullptr) {
+ModelEngine::Sweep ModelEngine::plan_sweep(const TrueOrder& taker, std::int64_t reserve_price,
+                                           SelfTradePrevention prevention) const {
+  Sweep sweep;
+  for (TrueOrder* const maker : list_makers(taker)) {
+    if (sweep.quantity == taker.open_quantity) {
+      break;
+    }
+    sweep.has_maker = true;
     const bool is_self_trade = maker->account_id == taker.account_id;
     if (is_self_trade && prevention == SelfTradePrevention::kCancelOldest) {
-      cancel_order(*maker);
+      sweep.matches.emplace_back(maker, 0);
       continue;
     }
     if ((is_self_trade && prevention == SelfTradePrevention::kCancelNewest) ||
         maker->price > reserve_price) {
-      return false;
+      sweep.may_rest = false;
+      break;
     }
-    if (maker->price > taker.price) {
-      ++truth_.environment.coverage["sim_sells_above_limit"];
+    const Quantity quantity = std::min(maker->open_quantity, taker.open_quantity - sweep.quantity);
+    sweep.matches.emplace_back(maker, quantity);
+    sweep.quantity += quantity;
+  }
+  return sweep;
+}
+
+bool ModelEngine::match_order(TrueOrder& taker, const Sweep& sweep, Quantity minimum_quantity) {
+  auto& coverage = truth_.environment.coverage;
+  if (taker.policy.is_post_only() && sweep.has_maker) {
+    ++coverage["sim_post_only_cancels"];
+    return false;
+  }
+  if (taker.policy.get_lifetime() == ExecutionPolicy::Lifetime::kFillOrKill) {
+    minimum_quantity = kMaxQuantity;
+  }
+  if (sweep.quantity < std::min(minimum_quantity, taker.open_quantity)) {
+    coverage["sim_sweeps_below_minimum"] += sweep.quantity > 0 ? 1 : 0;
+    return false;
+  }
+  for (const auto& [maker, quantity] : sweep.matches) {
+    if (quantity == 0) {
+      cancel_order(*maker);
+      continue;
     }
+    coverage["sim_sells_above_limit"] += maker->price > taker.price ? 1 : 0;
+    coverage["sim_market_order_matches"] += taker.policy.is_market() ? 1 : 0;
     const Instrument& instrument = instruments_.at(taker.instrument_id);
     truth_.environment.checks.require(to_underlying(instrument.lower_band) <= maker->price &&
                                           maker->price <= to_underlying(instrument.upper_band),
@@ -335,11 +374,10 @@ bool ModelEngine::match_order(TrueOrder& taker, std::int64_t reserve_price,
                                       "a trade at {} is outside the band of instrument {}",
                                       maker->price, instrument.id);
     ++last_match_number_;
-    const Quantity quantity = std::min(maker->open_quantity, taker.open_quantity);
     execute_order(*maker, quantity, maker->price);
     execute_order(taker, quantity, maker->price);
   }
-  return true;
+  return sweep.may_rest;
 }
 
 void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_t price) {
@@ -397,19 +435,23 @@ TrueOrder* ModelEngine::find_resting_order(AccountId account_id, OrderId order_i
   return entry == resting_orders_.end() ? nullptr : *entry;
 }
 
-TrueOrder* ModelEngine::find_best_maker(const TrueOrder& taker) const {
-  const auto get_improvement = [&](const TrueOrder* maker) {
-    return is_buy(taker.side) ? taker.price - maker->price : maker->price - taker.price;
-  };
-  TrueOrder* best = nullptr;
-  for (TrueOrder* const maker : resting_orders_) {
-    const bool is_match = maker->instrument_id == taker.instrument_id &&
-                          is_buy(maker->side) != is_buy(taker.side) && get_improvement(maker) >= 0;
-    if (is_match && (best == nullptr || get_improvement(maker) > get_improvement(best))) {
-      best = maker;
-    }
+std::vector<TrueOrder*> ModelEngine::list_makers(const TrueOrder& taker) const {
+  std::vector<TrueOrder*> makers;
+  std::ranges::copy_if(resting_orders_, std::back_inserter(makers), [&](const TrueOrder* maker) {
+    return maker->instrument_id == taker.instrument_id && is_buy(maker->side) != is_buy(taker.side);
+  });
+  const std::int64_t sign = is_buy(taker.side) ? 1 : -1;  // Makes a worse price higher.
+  std::ranges::stable_sort(makers, {}, [&](const TrueOrder* maker) { return sign * maker->price; });
+  std::int64_t limit = sign * taker.price;
+  if (taker.policy.is_market() && !makers.empty()) {
+    const Instrument& instrument = instruments_.at(taker.instrument_id);
+    const std::int64_t best_price = makers.front()->price;
+    limit =
+        std::min(sign * best_price + best_price * 500 / 10'000,
+                 sign * to_underlying(sign > 0 ? instrument.upper_band : instrument.lower_band));
   }
-  return best;
+  std::erase_if(makers, [&](const TrueOrder* maker) { return sign * maker->price > limit; });
+  return makers;
 }
 
 }  // namespace kestrel::simulation

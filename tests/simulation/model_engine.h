@@ -29,10 +29,23 @@ class ModelEngine {
     bool cancel_on_disconnect = false;
   };
 
+  /// What a taker would do.
+  struct Sweep {
+    /// Each maker and its executed quantity, or 0 if self-trade prevention cancels it.
+    std::vector<std::pair<TrueOrder*, Quantity>> matches;
+    Quantity quantity = 0;
+    bool has_maker = false;
+    bool may_rest = true;
+  };
+
   template <typename Request>
   void admit_request(GatewayId gateway_id, Bytes message);
-  void on_request(const EnterRequest& request);
-  void on_request(const ReplaceRequest& request);
+  void on_request(const EnterRequest& request, Quantity minimum_quantity = 0);
+  void on_request(const ReplaceRequest& request, Quantity minimum_quantity = 0);
+  template <typename Request, MessageType Type>
+  void on_request(const ExtendedRequest<Request, Type>& request) {
+    on_request(request, request.minimum_quantity);
+  }
   void on_request(const CancelRequest& request);
   void on_request(const ModifyRequest& request);
   void on_request(const MassCancelRequest& request);
@@ -45,9 +58,12 @@ class ModelEngine {
   void check_controls(const TrueOrder& order, std::int64_t reserve_price);
   void check_position(const TrueOrder& order);
   /// `original` is the replaced order as it was, or has no open quantity.
-  void accept_order(TrueOrder terms, const auto& request, const TrueOrder& original = {});
+  void accept_order(TrueOrder terms, const auto& request, Quantity minimum_quantity,
+                    const TrueOrder& original = {});
+  [[nodiscard]] Sweep plan_sweep(const TrueOrder& taker, std::int64_t reserve_price,
+                                 SelfTradePrevention prevention) const;
   /// Returns false if the remainder of `taker` must not rest.
-  bool match_order(TrueOrder& taker, std::int64_t reserve_price, SelfTradePrevention prevention);
+  bool match_order(TrueOrder& taker, const Sweep& sweep, Quantity minimum_quantity);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
   void cancel_order(TrueOrder& order, Quantity remaining_quantity = 0);
   void cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected);
@@ -57,7 +73,8 @@ class ModelEngine {
   /// Returns whether the stamp, the market and the instrument let an Enter or Replace be accepted.
   [[nodiscard]] bool is_acceptable(const auto& request, InstrumentId instrument_id);
   [[nodiscard]] TrueOrder* find_resting_order(AccountId account_id, OrderId order_id) const;
-  [[nodiscard]] TrueOrder* find_best_maker(const TrueOrder& taker) const;
+  /// Returns the resting orders within the limit or collar of `taker`, by priority.
+  [[nodiscard]] std::vector<TrueOrder*> list_makers(const TrueOrder& taker) const;
 
   GroundTruth& truth_;
   EngineId engine_id_;

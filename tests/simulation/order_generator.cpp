@@ -12,7 +12,8 @@ OrderGenerator::OrderGenerator(GroundTruth& truth, TradingClient& client, Durati
       aggressive_probability_{random_.draw_value({0.03, 0.2, 0.5})},
       cancel_probability_{random_.draw_value({0.1, 0.35})},
       replace_probability_{random_.draw_value({0.0, 0.15, 0.4})},
-      query_probability_{random_.draw_value({0.002, 0.15})} {
+      query_probability_{random_.draw_value({0.002, 0.15})},
+      condition_probability_{random_.draw_value({0.0, 0.0, 0.15})} {
   schedule_burst();
 }
 
@@ -50,26 +51,46 @@ void OrderGenerator::send_request() {
   }
 }
 
+template <typename Request>
+Request OrderGenerator::add_conditions(Request request) {
+  if (condition_probability_ == 0) {
+    return request;
+  }
+  if (random_.draw_chance(condition_probability_)) {
+    request.post_only = ouch::kPostOnly;
+  }
+  if (random_.draw_chance(condition_probability_)) {
+    request.price = random_.draw_value({ouch::kMarketPrice, ouch::kCrossMarketPrice});
+  }
+  if (random_.draw_chance(condition_probability_)) {
+    request.time_in_force = TimeInForce::kImmediateOrCancel;
+    request.minimum_quantity = random_.draw_value({request.quantity, request.quantity / 2, 2U});
+  }
+  return request;
+}
+
 void OrderGenerator::enter_order(std::uint8_t account_index) {
   const Side side = random_.draw_value({Side::kBuy, Side::kBuy, Side::kSell, Side::kSellShort});
   const bool is_above_mid = (side == Side::kBuy) == random_.draw_chance(aggressive_probability_);
   const std::uint32_t distance = kTickSize * random_.draw_between(1, 5);
   const std::uint32_t price = is_above_mid ? kMidPrice + distance : kMidPrice - distance;
-  client_.enter_order({.side = side,
-                       .quantity = draw_quantity(account_index, price),
-                       .symbol = random_.draw_element(truth_.instruments).symbol,
-                       .price = random_.draw_chance(0.005) ? price + 1 : price,
-                       .time_in_force = draw_time_in_force(),
-                       .account_index = account_index});
+  client_.enter_order(
+      add_conditions<ouch::EnterOrder>({.side = side,
+                                        .quantity = draw_quantity(account_index, price),
+                                        .symbol = random_.draw_element(truth_.instruments).symbol,
+                                        .price = random_.draw_chance(0.005) ? price + 1 : price,
+                                        .time_in_force = draw_time_in_force(),
+                                        .account_index = account_index}));
 }
 
 void OrderGenerator::replace_order(std::uint8_t account_index, OrderId order_id) {
   const std::uint32_t price = kMidPrice - 4 * kTickSize + kTickSize * random_.draw_between(0, 8);
-  client_.replace_order({.original_order_id = order_id,
-                         .quantity = draw_quantity(account_index, price),
-                         .price = price,
-                         .time_in_force = draw_time_in_force(),
-                         .account_index = account_index});
+  client_.replace_order(
+      add_conditions<ouch::ReplaceOrder>({.original_order_id = order_id,
+                                          .quantity = draw_quantity(account_index, price),
+                                          .price = price,
+                                          .time_in_force = draw_time_in_force(),
+                                          .account_index = account_index}));
 }
 
 void OrderGenerator::reduce_order(std::uint8_t account_index, OrderId order_id) {

@@ -22,6 +22,9 @@ class OrderGenerator {
   void cancel_orders(std::uint8_t account_index);
   Quantity draw_quantity(std::uint8_t account_index, std::int64_t price);
   TimeInForce draw_time_in_force();
+  /// Sometimes makes `request` post-only or a market order, or gives it a minimum quantity.
+  template <typename Request>
+  Request add_conditions(Request request);
 
   GroundTruth& truth_;
   Random& random_;
@@ -31,6 +34,7 @@ class OrderGenerator {
   double cancel_probability_;
   double replace_probability_;
   double query_probability_;
+  double condition_probability_;
 };
 
 }  // namespace kestrel::simulation

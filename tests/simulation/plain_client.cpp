@@ -57,6 +57,9 @@ void PlainClient::on_report(const auto& report) {
   using Report = std::remove_cvref_t<decltype(report)>;
   if constexpr (std::same_as<Report, ouch::SystemEvent>) {
     recovery_.day_start_count += report.code == ouch::EventCode::kStartOfDay ? 1 : 0;
+  } else if constexpr (std::same_as<Report, ouch::TradingStatus>) {
+    KESTREL_ASSERT(false, "a plain client got a TradingStatus with state {}",
+                   to_underlying(report.state));
   } else if (report.account_index != 0) {
     return;
   } else if constexpr (std::same_as<Report, ouch::Accepted>) {

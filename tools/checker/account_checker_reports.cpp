@@ -20,7 +20,7 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
                          report.order_reference);
     return nullptr;
   }
-  const auto price = static_cast<Price>(report.price);
+  const Price price = convert_price(report.price);
   order->symbol_hash = hash_symbol(report.symbol);
   // A Modify may change a sell's side while a replace of it is in flight.
   const bool has_other_side = order->original_id == OrderId{}
@@ -34,7 +34,8 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
   }
   order->price = price;
   order->side = report.side;
-  order->is_immediate = report.time_in_force == TimeInForce::kImmediateOrCancel;
+  order->is_immediate = is_immediate_order(report);
+  order->is_post_only = report.post_only == ouch::kPostOnly;
   mark_acked(*order);
   restatement_check_.on_ack(state_, order->id, report.order_reference);
   return order;
@@ -123,6 +124,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
                                        state_.mass_cancel_request_index}),
                              change);
   } else if (report.reason == CancelReason::kImmediateOrCancel ||
+             report.reason == CancelReason::kPostOnly ||
              report.reason == CancelReason::kReservePrice) {
     refusal_check_.on_exposure_change(order->request_index, change);
   }
@@ -187,7 +189,7 @@ bool AccountChecker::check_reduction(const Order* order, OrderId order_id, Quant
 std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& report,
                                                          const Order* order,
                                                          bool is_of_current_day) {
-  const bool has_terms = is_of_current_day && order != nullptr &&
+  const bool has_terms = is_of_current_day && order != nullptr && !order->is_market() &&
                          (!order->is_ambiguous || order->state == OrderState::kOpen);
   const Execution execution{
       .match_number = report.match_number,
@@ -195,12 +197,16 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
       .order_id = report.order_id,
       .quantity = report.quantity,
       .price = static_cast<Price>(report.price),
-      .liquidity = report.liquidity,
+      .liquidity = report.get_sided_liquidity(),
       .reserve_price = has_terms && is_buy(order->side) ? order->price : Price{}};
   if (has_terms &&
       (is_buy(order->side) ? execution.price > order->price : execution.price < order->price)) {
     state_.add_violation(Promise::kProtocol, order->id, "executed at {}, through its limit {}",
                          format_price(execution.price), format_price(order->price));
+  }
+  if (has_terms && order->is_post_only && report.liquidity == Liquidity::kRemoved) {
+    state_.add_violation(Promise::kProtocol, order->id,
+                         "is post-only, but took liquidity in match {}", report.match_number);
   }
   if (!state_.check_sum_range(state_.executed_value.gross)) {
     return std::nullopt;

@@ -8,8 +8,9 @@ namespace {
 Order make_order(const auto& request) {
   return {.id = request.order_id,
           .quantity = request.quantity,
-          .price = static_cast<Price>(std::min<ouch::RawPrice>(request.price, UINT32_MAX)),
-          .is_immediate = request.time_in_force == TimeInForce::kImmediateOrCancel};
+          .price = convert_price(request.price),
+          .is_immediate = is_immediate_order(request),
+          .is_post_only = request.post_only == ouch::kPostOnly};
 }
 
 bool is_resend(const Order& first, const Order& second) {

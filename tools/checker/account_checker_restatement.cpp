@@ -156,7 +156,7 @@ void AccountChecker::resolve_order(Order& order, const Restatement& restatement)
   }
   const Quantity highest_quantity = is_unanswered ? order.quantity : order.open_quantity;
   if (is_restated && is_continuous_ && !order.is_ambiguous &&
-      (restated_quantity > highest_quantity || entry->second.price != to_underlying(order.price))) {
+      (restated_quantity > highest_quantity || convert_price(entry->second.price) != order.price)) {
     state_.add_violation(Promise::kDurableAck, order.id,
                          "restated as {} at {}, but at most {} at {} was open", restated_quantity,
                          format_price(static_cast<Price>(entry->second.price)), highest_quantity,
@@ -176,7 +176,7 @@ void AccountChecker::restate_order(const ouch::Accepted& report) {
     order =
         &state_.orders.insert_order({.id = report.order_id, .is_acked = true, .is_logged = true});
   }
-  order->price = static_cast<Price>(report.price);
+  order->price = convert_price(report.price);
   order->symbol_hash = hash_symbol(report.symbol);
   order->side = report.side;
   order->executed_quantity = report.executed_quantity;

@@ -43,7 +43,10 @@ class AccountSession {
 
   void on_report(const auto& report) {
     if constexpr (requires { report.price; }) {
-      if (report.quantity > kMaxQuantity || report.price > to_underlying(kMaxPrice)) {
+      const bool is_market_order =
+          requires { report.post_only; } && ouch::is_market_price(report.price);
+      if (report.quantity > kMaxQuantity ||
+          (report.price > to_underlying(kMaxPrice) && !is_market_order)) {
         account_->get_state().add_violation(Promise::kProtocol, report.order_id,
                                             "reported quantity {} or price {} is out of range",
                                             report.quantity, report.price);

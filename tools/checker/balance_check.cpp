@@ -93,6 +93,9 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
     case EventType::kFirmAssigned:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:

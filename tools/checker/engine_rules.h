@@ -53,8 +53,9 @@ class EngineRules {
       }
     }
     const auto instrument = instruments_.find(instrument_id);
-    if (instrument != instruments_.end() && (order.price < instrument->second.lower_band ||
-                                             order.price > instrument->second.upper_band)) {
+    if (instrument != instruments_.end() && order.price != Price{} &&
+        (order.price < instrument->second.lower_band ||
+         order.price > instrument->second.upper_band)) {
       return EngineRecordType::kOrderOutsideBand;
     }
     return std::nullopt;

@@ -9,7 +9,7 @@ namespace {
 
 /// Rises along the stream for each engine, because a maker's report precedes its taker's.
 std::uint64_t compute_key(MatchNumber match_number, Liquidity liquidity) {
-  return 2 * to_underlying(match_number) + (liquidity == Liquidity::kAdded ? 0 : 1);
+  return 2 * to_underlying(match_number) + (is_maker_report(liquidity) ? 0 : 1);
 }
 
 std::string format_execution(const Execution& execution) {

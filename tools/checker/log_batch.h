@@ -26,7 +26,7 @@ struct EngineRecord {
   Epoch epoch{};  // Of an Enter or Replace, only its EpochTag is known.
   OrderId order_id{};
   Quantity quantity = 0;
-  Price price{};
+  Price price{};  // 0 for a market order.
   Price reserve_price{};
 };
 

@@ -22,7 +22,7 @@ EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, Gatewa
           Epoch{request.epoch.get_bits()},
           request.order_id,
           request.quantity,
-          request.price,
+          request.policy.is_market() ? Price{} : request.price,
           request.reserve_price};
 }
 
@@ -35,7 +35,8 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
     return record;
   };
   switch (get_message_type(message)) {
-    case MessageType::kEnterRequest: {
+    case MessageType::kEnterRequest:
+    case MessageType::kExtendedEnterRequest: {
       const auto request = load_value<EnterRequest>(message);
       return convert_order(EngineRecordType::kEnter, request, request.instrument_id);
     }
@@ -45,6 +46,7 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
                            request.instrument_id);
     }
     case MessageType::kReplaceRequest:
+    case MessageType::kExtendedReplaceRequest:
       return convert_order(EngineRecordType::kReplace, load_value<ReplaceRequest>(message),
                            kNoInstrument);
     case MessageType::kStamp:

@@ -10,6 +10,7 @@
 #include "core/money.h"
 #include "core/order.h"
 #include "core/prefetch.h"
+#include "wire/ouch_messages.h"
 
 namespace kestrel::history {
 
@@ -44,12 +45,28 @@ struct alignas(64) Order {
   bool is_refused_for_gap : 1 = false;
   bool is_resent : 1 = false;
   bool has_replace_request : 1 = false;
+  bool is_post_only : 1 = false;
 
+  /// A market order has the price 0: a history does not show the band at which it was reserved.
+  [[nodiscard]] bool is_market() const { return price == Price{}; }
   [[nodiscard]] Money get_open_value() const { return compute_notional(price, open_quantity); }
   [[nodiscard]] bool is_awaiting_log() const { return is_acked && !is_logged; }
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
 };
 static_assert(sizeof(Order) == 64);
+
+/// Returns the Order::price for an OUCH price.
+[[nodiscard]] inline Price convert_price(ouch::RawPrice price) {
+  return ouch::is_market_price(price)
+             ? Price{}
+             : static_cast<Price>(std::min<ouch::RawPrice>(price, UINT32_MAX));
+}
+
+/// Returns whether the engine may cancel the order of an OUCH request or ack on its arrival.
+[[nodiscard]] bool is_immediate_order(const auto& terms) {
+  return terms.time_in_force == TimeInForce::kImmediateOrCancel ||
+         ouch::is_market_price(terms.price);
+}
 
 /// One account's orders, sorted by id. Ids rise, so insertion appends, and most lookups are near
 /// the end.

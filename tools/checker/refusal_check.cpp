@@ -10,7 +10,7 @@ constexpr std::size_t kMaxRefusalCount = 1 << 16;
 
 /// Returns the least that a gateway has to reserve for `order`, if the history shows it.
 std::optional<Money> compute_required_amount(OrderTable& orders, const Order& order) {
-  if (order.is_ambiguous || order.quantity > kMaxQuantity) {
+  if (order.is_ambiguous || order.quantity > kMaxQuantity || order.is_market()) {
     return std::nullopt;
   }
   if (order.original_id == OrderId{}) {

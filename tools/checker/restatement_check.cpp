@@ -37,10 +37,11 @@ void RestatementCheck::compare_order(const AccountState& account, const Order& o
   if (restated_quantity >= expected_quantity || order.is_immediate) {
     return;
   }
-  // The old session may have ended between a sell's ack and its cancel at the reserve price.
-  const bool may_exceed_reserve_price =
-      !is_buy(order.side) && std::ranges::count(last_acked_ids_, order.id) > 0;
-  const bool may_be_removed = may_exceed_reserve_price || has_later_mass_cancel(order) ||
+  // The old session may have ended between the ack and the cancel of a post-only order, or of a
+  // sell at its reserve price.
+  const bool may_end_on_arrival = (!is_buy(order.side) || order.is_post_only) &&
+                                  std::ranges::count(last_acked_ids_, order.id) > 0;
+  const bool may_be_removed = may_end_on_arrival || has_later_mass_cancel(order) ||
                               account.orders.has_unanswered_replace(order);
   if (restated_quantity > 0 || !may_be_removed) {
     missing_orders_.push_back({order.id, next_order_id, expected_quantity - restated_quantity,
@@ -102,6 +103,9 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
     case EventType::kMarketChanged:
+    case EventType::kTradingAction:
+    case EventType::kInstrumentStatus:
+    case EventType::kTradingRulesChanged:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:

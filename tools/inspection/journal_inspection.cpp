@@ -68,6 +68,8 @@ struct EntryVisitor {
         return visit_fields(peer, {{"type", "channel_closed"}});
       case CommandType::kPeerSilent:
         return visit_fields(peer, {{"type", "peer_silent"}});
+      case CommandType::kTimer:
+        return visit_fields(peer, {{"type", "timer"}});
       default:
         return {};
     }

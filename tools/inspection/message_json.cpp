@@ -1,5 +1,6 @@
 #include "inspection/message_json.h"
 
+#include "admin/trading_json.h"
 #include "core/decimal.h"
 #include "wire/message_routes.h"
 #include "wire/order_messages.h"
@@ -18,15 +19,31 @@ Json describe_fenced_request(const char* type_name, const auto& request, const J
   return result;
 }
 
+void add_conditions(ExecutionPolicy policy, Json& result) {
+  if (policy.get_lifetime() == ExecutionPolicy::Lifetime::kFillOrKill) {
+    result["time_in_force"] = "fok";
+  }
+  if (policy.is_post_only()) {
+    result["post_only"] = true;
+  }
+  if (policy.is_market()) {
+    result["market"] = true;
+  }
+  if (policy.get_cross() != CrossType::kNone) {
+    result["auction"] = describe_cross(policy.get_cross());
+  }
+}
+
 Json describe_order(const char* type_name, const auto& request) {
-  return describe_fenced_request(
-      type_name, request,
-      {{"order_id", request.order_id},
-       {"quantity", request.quantity},
-       {"price", format_price(request.price)},
-       {"reserve_price", format_price(request.reserve_price)},
-       {"time_in_force",
-        request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel ? "ioc" : "day"}});
+  Json result =
+      describe_fenced_request(type_name, request,
+                              {{"order_id", request.order_id},
+                               {"quantity", request.quantity},
+                               {"price", format_price(request.price)},
+                               {"reserve_price", format_price(request.reserve_price)},
+                               {"time_in_force", request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel ? "ioc" : "day"}});
+  add_conditions(request.policy, result);
+  return result;
 }
 
 Json describe_fields(const EnterRequest& request) {
@@ -50,6 +67,13 @@ Json describe_fields(const ReplaceRequest& request) {
 Json describe_fields(const CancelRequest& request) {
   return describe_fenced_request("cancel", request,
                                  {{"order_id", request.order_id}, {"quantity", request.quantity}});
+}
+
+template <typename Request, MessageType Type>
+Json describe_fields(const ExtendedRequest<Request, Type>& request) {
+  Json result = describe_fields(static_cast<const Request&>(request));
+  result["minimum_quantity"] = request.minimum_quantity;
+  return result;
 }
 
 Json describe_fields(const ModifyRequest& request) {
@@ -103,6 +127,12 @@ Json describe_fields(const Trade& trade) {
           {"taker_account_id", trade.taker.account_id},
           {"taker_order_id", trade.taker.order_id},
           {"taker_side", get_side_name(trade.taker_side)}};
+}
+
+Json describe_fields(const StatusReport& report) {
+  Json result{{"type", "status_report"}};
+  result.update(describe_instrument_status(report.status));
+  return result;
 }
 
 Json describe_fields(const CommandApplied& message) {

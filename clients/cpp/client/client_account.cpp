@@ -35,6 +35,8 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::ReplaceOrder request) 
     terms.display = request.display;
     terms.sweep = request.sweep;
     terms.client_order_id = request.client_order_id;
+    terms.post_only = request.post_only;
+    terms.minimum_quantity = request.minimum_quantity;
     orders_.insert_order({.terms = terms,
                           .state = ClientOrder::State::kPendingReplace,
                           .open_quantity = request.quantity,

@@ -15,8 +15,10 @@ ClientOrder make_restated_order(const ouch::Accepted& report) {
                     .time_in_force = report.time_in_force,
                     .display = report.display,
                     .capacity = report.capacity,
+                    .cross = report.cross,
                     .client_order_id = report.client_order_id,
-                    .account_index = report.account_index},
+                    .account_index = report.account_index,
+                    .post_only = report.post_only},
           .open_quantity = report.quantity,
           .executed_quantity = report.executed_quantity,
           .order_reference = report.order_reference};
@@ -175,9 +177,17 @@ void ClientAccount::resend_request(const ClientOrder& order) {
       writer_.append_request(terms);
       break;
     case ClientOrder::State::kPendingReplace:
-      writer_.append_request(ouch::ReplaceOrder{
-          order.original_order_id, terms.order_id, terms.quantity, terms.price, terms.time_in_force,
-          terms.display, terms.sweep, terms.client_order_id, account_index_});
+      writer_.append_request(ouch::ReplaceOrder{.original_order_id = order.original_order_id,
+                                                .order_id = terms.order_id,
+                                                .quantity = terms.quantity,
+                                                .price = terms.price,
+                                                .time_in_force = terms.time_in_force,
+                                                .display = terms.display,
+                                                .sweep = terms.sweep,
+                                                .client_order_id = terms.client_order_id,
+                                                .account_index = account_index_,
+                                                .post_only = terms.post_only,
+                                                .minimum_quantity = terms.minimum_quantity});
       break;
     case ClientOrder::State::kPendingMassCancel:
       writer_.append_request(

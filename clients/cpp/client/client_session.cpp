@@ -293,6 +293,8 @@ void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*n
   listener_.invoke_callback<&ClientListener::on_system_event>(report);
 }
 
+void ClientSession::on_report(const ouch::TradingStatus& /*report*/, MonotonicTime /*now*/) {}
+
 template <typename Report>
 void ClientSession::on_report(const Report& report, MonotonicTime now) {
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {

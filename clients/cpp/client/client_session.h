@@ -162,6 +162,7 @@ class ClientSession {
   void on_login_rejected(Bytes payload, MonotonicTime now);
   void on_sequenced_data(Bytes payload, MonotonicTime now);
   void on_report(const ouch::SystemEvent& report, MonotonicTime now);
+  void on_report(const ouch::TradingStatus& report, MonotonicTime now);
   template <typename Report>
   void on_report(const Report& report, MonotonicTime now);
 

@@ -8,7 +8,7 @@ namespace {
 bool matches_terms(const ClientOrder& order, const ouch::Executed& report) {
   const ouch::EnterOrder& terms = order.terms;
   return report.quantity <= order.open_quantity &&
-         (is_buy(terms.side) ? report.price <= terms.price : report.price >= terms.price) &&
+         ouch::is_within_limit(report.price, terms.side, terms.price) &&
          is_buy(report.order_side.value_or(terms.side)) == is_buy(terms.side) &&
          report.order_symbol.value_or(terms.symbol) == terms.symbol;
 }
@@ -25,7 +25,8 @@ bool may_be_same_order(const ClientOrder& known, const ClientOrder& restated) {
   return known.state != ClientOrder::State::kPendingMassCancel &&
          (known.order_reference == 0 || known.order_reference == restated.order_reference) &&
          known.terms.client_order_id == restated.terms.client_order_id &&
-         known.terms.symbol == restated.terms.symbol && known.terms.price == restated.terms.price &&
+         known.terms.symbol == restated.terms.symbol &&
+         ouch::is_same_price(known.terms.price, restated.terms.price) &&
          is_buy(known.terms.side) == is_buy(restated.terms.side);
 }
 

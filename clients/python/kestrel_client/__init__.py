@@ -14,13 +14,13 @@ from .messages import (
     Replaced, SystemEvent,
 )
 from .session import SessionConfig
-from .values import RejectReason, Side, TimeInForce, format_price, parse_price
+from .values import MARKET_PRICE, RejectReason, Side, TimeInForce, format_price, parse_price
 
 __all__ = [
     "Accepted", "AccountQueryResponse", "AccountReady", "BackPressureError", "Canceled", "Client",
     "ClientError", "ConnectionClosed", "DecodeError", "Event", "Executed", "FeedEvent",
-    "FeedMessage", "FeedReset", "MarketDataClient", "MassCancelResponse", "Modified",
-    "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected", "Replaced",
-    "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
+    "FeedMessage", "FeedReset", "MARKET_PRICE", "MarketDataClient", "MassCancelResponse",
+    "Modified", "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected",
+    "Replaced", "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
     "SystemEvent", "TimeInForce", "UnknownOrderError", "format_price", "parse_price",
 ]

@@ -63,20 +63,31 @@ class Client:
     @defer_signals()
     def enter_order(self, symbol: str, side: Side, quantity: int, price: int, *,
                     time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
-                    order_id: int = 0, account_index: int = 0) -> int:
-        """Send a limit order and return its id. An `order_id` of 0 selects the next one."""
+                    order_id: int = 0, account_index: int = 0, is_post_only: bool = False,
+                    minimum_quantity: int = 0) -> int:
+        """Send an order and return its id. An `order_id` of 0 selects the next one.
+
+        `price` is a limit, or MARKET_PRICE. A `minimum_quantity` needs IMMEDIATE_OR_CANCEL, and
+        makes the order fill or kill if it equals `quantity`.
+        """
         return self._get_writable_account(account_index, is_order=True).submit_request(EnterOrder(
             order_id, side, quantity, symbol, price, time_in_force,
-            client_order_id=client_order_id, account_index=account_index))
+            client_order_id=client_order_id, account_index=account_index,
+            post_only="P" if is_post_only else None, minimum_quantity=minimum_quantity))
 
     @defer_signals()
     def replace_order(self, original_order_id: int, quantity: int, price: int, *,
                       time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
-                      order_id: int = 0, account_index: int = 0) -> int:
-        """Send a replace and return the new id. `quantity` includes the chain's executions."""
+                      order_id: int = 0, account_index: int = 0, is_post_only: bool = False,
+                      minimum_quantity: int = 0) -> int:
+        """Send a replace and return the new id. `quantity` includes the chain's executions.
+
+        The replacement inherits neither `is_post_only` nor `minimum_quantity`.
+        """
         return self._get_writable_account(account_index, is_order=True).submit_request(ReplaceOrder(
             original_order_id, order_id, quantity, price, time_in_force,
-            client_order_id=client_order_id, account_index=account_index))
+            client_order_id=client_order_id, account_index=account_index,
+            post_only="P" if is_post_only else None, minimum_quantity=minimum_quantity))
 
     @defer_signals()
     def cancel_order(self, order_id: int, quantity: int = 0, *, account_index: int = 0) -> None:

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from .messages import Accepted, AccountQueryResponse, Executed, ReplaceOrder
 from .order_table import Order
+from .values import MARKET_PRICES
 
 _GENERATION_MASK = 0xFF << 48  # Of an epoch or a match number.
 
@@ -11,7 +12,8 @@ _GENERATION_MASK = 0xFF << 48  # Of an epoch or a match number.
 def _matches_terms(order: Order, report: Executed) -> bool:
     is_buy = order.side == "B"
     return (report.quantity <= order.open_quantity
-            and (report.price <= order.price if is_buy else report.price >= order.price)
+            and (order.price in MARKET_PRICES
+                 or (report.price <= order.price if is_buy else report.price >= order.price))
             and ((report.order_side or order.side) == "B") == is_buy
             and report.order_symbol in (None, order.symbol.rstrip(" ")))
 

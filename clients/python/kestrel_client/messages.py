@@ -53,6 +53,8 @@ class EnterOrder(Request):
     sweep: str = _make_text_field(1, "N")
     cross: str = _make_text_field(1, "N")
     client_order_id: str = _make_text_field(14)
+    post_only: str | None = None  # "P" or "N".
+    minimum_quantity: int = 0
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,8 @@ class ReplaceOrder(Request):
     display: str = _make_text_field(1, "Y")
     sweep: str = _make_text_field(1, "N")
     client_order_id: str = _make_text_field(14)
+    post_only: str | None = None  # "P" or "N".
+    minimum_quantity: int = 0
 
 
 @dataclass(frozen=True)
@@ -153,6 +157,8 @@ class Accepted(Report):
     client_order_id: str = _make_text_field(14)
     is_restated: bool = False
     executed_quantity: int = 0
+    post_only: str | None = None  # "P" or "N".
+    minimum_quantity: int = 0
 
 
 @dataclass(frozen=True)
@@ -174,6 +180,8 @@ class Replaced(Report):
     cross: str = _make_text_field(1, "N")
     state: str = _make_text_field(1, "L")
     client_order_id: str = _make_text_field(14)
+    post_only: str | None = None  # "P" or "N".
+    minimum_quantity: int = 0
 
 
 @dataclass(frozen=True)

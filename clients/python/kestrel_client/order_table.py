@@ -8,6 +8,7 @@ from .messages import (
     Accepted, Canceled, EnterOrder, Executed, MassCancel, MassCancelResponse, Modified, Rejected,
     Replaced, ReplaceOrder, Report,
 )
+from .values import MARKET_PRICES
 
 NO_CANCEL = 2**32 - 1
 
@@ -77,9 +78,10 @@ class Order:
         """Another day, or another client of the account, may have used this order's id."""
         if self.order_reference not in (0, report.order_reference):
             return False
-        return (self.symbol.rstrip(" "), self.price, self.client_order_id.rstrip(" "),
-                self.side == "B") == (report.symbol, report.price, report.client_order_id,
-                                      report.side == "B")
+        is_same_price = self.price == report.price or {self.price, report.price} == MARKET_PRICES
+        return is_same_price and (
+            (self.symbol.rstrip(" "), self.client_order_id.rstrip(" "), self.side == "B")
+            == (report.symbol, report.client_order_id, report.side == "B"))
 
 
 def make_restated_order(report: Accepted) -> Order:

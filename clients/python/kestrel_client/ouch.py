@@ -18,6 +18,8 @@ class _Option(NamedTuple):
 
 
 _OPTIONS = {
+    "minimum_quantity": _Option(3, 4, int),
+    "post_only": _Option(12, 1, str),
     "side_filter": _Option(27, 1, str),
     "order_side": _Option(27, 1, str),
     "account_index": _Option(28, 1, int),

@@ -5,6 +5,8 @@ from enum import Enum, IntEnum
 from fractions import Fraction
 
 UNITS_PER_CURRENCY = 10_000
+MARKET_PRICE = 2_000_000_000
+MARKET_PRICES = {MARKET_PRICE, 0x7FFFFFFF}  # A report has the second for an order with a cross.
 
 
 class Side(str, Enum):
@@ -26,6 +28,7 @@ class RejectReason(IntEnum):
     SWEEP_NOT_ALLOWED = 0x08
     INVALID_SIDE = 0x09
     ACCOUNT_NOT_AUTHORIZED = 0x0C
+    INVALID_MINIMUM_QUANTITY = 0x0D
     INVALID_QUANTITY = 0x13
     INVALID_CROSS = 0x14
     REPLACE_NOT_ALLOWED = 0x15
@@ -52,6 +55,8 @@ class RejectReason(IntEnum):
     EXPIRED = 0x10C
     STALE_CONTROL = 0x10D
     OUTCOME_UNKNOWN = 0x10E
+    CALL_IN_PROGRESS = 0x118
+    CROSS_IN_PROGRESS = 0x119
     POSITION_LIMIT = 0x120
     FIRM_SUSPENDED = 0x128
 

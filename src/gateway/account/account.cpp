@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/price_range.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel::gateway {
@@ -13,19 +14,29 @@ bool is_valid_replace(const ClientRequest& request, const Order& original) {
          (request.side == Side{} || request.side == original.get_final_side());
 }
 
-Order make_replacement(const Order& original, const ClientRequest& request) {
+/// A market order is checked and reserved at the band's highest price, on both sides.
+Price select_price(const ClientRequest& request, const Instrument& instrument) {
+  if (request.policy.is_market()) [[unlikely]] {
+    const PriceRange band{instrument.lower_band, instrument.upper_band};
+    return band.round_inward(instrument.tick_size).upper;
+  }
+  return request.price;
+}
+
+Order make_replacement(const Order& original, const ClientRequest& request, Price price) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
   const bool is_more_aggressive =
-      is_buy(original.side) ? request.price > original.price : request.price < original.price;
+      is_buy(original.side) ? price > original.price : price < original.price;
   return {.id = request.order_id,
           .instrument_id = original.instrument_id,
           .engine_id = original.engine_id,
           .side = original.get_final_side(),
-          .price = request.price,
+          .price = price,
           .open_quantity = request.quantity - executed_quantity,
           .executed_quantity = executed_quantity,
           .attributes = {request.attributes.client_order_id, request.attributes.display,
                          original.attributes.capacity},
+          .minimum_quantity = request.minimum_quantity,
           .policy = request.policy,
           .may_take_liquidity =
               original.may_take_liquidity || is_more_aggressive || !request.policy.can_rest(),
@@ -185,7 +196,7 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
   if (instrument == nullptr) [[unlikely]] {
     return reject_request(request, RejectReason::kUnknownSymbol);
   }
-  const OrderTerms terms{request.side, request.price, request.quantity};
+  const OrderTerms terms{request.side, select_price(request, *instrument), request.quantity};
   if (const RejectReason reason = check_rules(terms, *instrument); reason != RejectReason{}) {
     return reject_request(request, reason);
   }
@@ -212,10 +223,11 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
                       .instrument_id = instrument->id,
                       .engine_id = instrument->engine_id,
                       .side = request.side,
-                      .price = request.price,
+                      .price = terms.price,
                       .open_quantity = request.quantity,
                       .attributes = request.attributes,
                       .arrival_time_us = to_wrapping_microseconds(arrival_time),
+                      .minimum_quantity = request.minimum_quantity,
                       .policy = request.policy,
                       .may_take_liquidity = true,
                       .requests_commit_time = request.requests_commit_time};
@@ -241,8 +253,9 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
                           .reason = CancelReason::kSystem});
     return HoldReason::kNone;
   }
-  const Order order = make_replacement(*original, request);
-  const Instrument& instrument = *get_context().reference_data.find_instrument(order.instrument_id);
+  const Instrument& instrument =
+      *get_context().reference_data.find_instrument(original->instrument_id);
+  const Order order = make_replacement(*original, request, select_price(request, instrument));
   const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
   const OrderTerms old_terms{order.side, original->price, original->get_uncanceled_quantity()};
   const auto reservation =

@@ -24,6 +24,10 @@ struct alignas(64) Order {
   OrderAttributes attributes;
   std::uint32_t arrival_time_us = 0;        // Monotonic, modulo 2^32; only for the latency metric.
   std::uint32_t pending_replace_count = 0;  // Unanswered Replaces of this order.
+  Quantity minimum_quantity = 0;            // 0 for none.
+  /// Of a sell that awaits an auction, if it exceeds `price`; else 0. See Outcome::kReserved. Until
+  /// the order is answered, it is only what the gateway expects.
+  Price kept_reserve_price{};
   ExecutionPolicy policy;
   Side modified_side{};             // Of the newest Modify; Side{} for none.
   bool may_take_liquidity = false;  // It is unanswered, and may execute on arrival.
@@ -33,6 +37,8 @@ struct alignas(64) Order {
   bool has_pending_reduction = false;
   bool has_unsent_reduction = false;  // To be sent when the pending one is answered.
 
+  /// Returns what each share reserves while the order rests.
+  [[nodiscard]] Price get_reserve_price() const { return std::max(price, kept_reserve_price); }
   // What the order will have once its requested reductions have applied.
   [[nodiscard]] Quantity get_uncanceled_quantity() const {
     return std::min(open_quantity, cancel_quantity);

@@ -45,6 +45,16 @@ inline void OrderTracker::send_request(EngineId engine_id, auto request, Pending
   }
 }
 
+template <typename Extended>
+inline void OrderTracker::send_order(const Order& order, const auto& request,
+                                     const PendingRequest& pending) {
+  if (order.minimum_quantity != 0 &&
+      order.policy.get_lifetime() != ExecutionPolicy::Lifetime::kFillOrKill) [[unlikely]] {
+    return send_request(order.engine_id, Extended{request, order.minimum_quantity}, pending);
+  }
+  send_request(order.engine_id, request, pending);
+}
+
 inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage max_release,
                                                       SelfTradePrevention mode) {
   engine_counts_[to_underlying(order.engine_id)].taker_count += order.may_take_liquidity ? 1 : 0;
@@ -80,23 +90,24 @@ inline void OrderTracker::erase_order(const Order& order) {
 
 void OrderTracker::send_enter(const Order& order, const Reservation& reservation,
                               SelfTradePrevention mode) {
-  send_request(order.engine_id,
-               EnterRequest{.quantity = order.open_quantity,
-                            .side = pack_side(order.side),
-                            .self_trade_prevention = mode,
-                            .order_id = order.id,
-                            .instrument_id = order.instrument_id,
-                            .price = order.price,
-                            .reserve_price = reservation.reserve_price,
-                            .attributes = order.attributes,
-                            .policy = order.policy},
-               add_pending_order(order, {reservation.amount, 1}, mode));
+  send_order<ExtendedEnterRequest>(order,
+                                   EnterRequest{.quantity = order.open_quantity,
+                                                .side = pack_side(order.side),
+                                                .self_trade_prevention = mode,
+                                                .order_id = order.id,
+                                                .instrument_id = order.instrument_id,
+                                                .price = order.price,
+                                                .reserve_price = reservation.reserve_price,
+                                                .attributes = order.attributes,
+                                                .policy = order.policy},
+                                   add_pending_order(order, {reservation.amount, 1}, mode));
   insert_order(order);
 }
 
 void OrderTracker::send_replace(const Order& order, const Order& original, Quantity chain_quantity,
                                 const Reservation& reservation, SelfTradePrevention mode) {
-  Usage max_release{compute_notional(original.price, original.get_uncanceled_quantity()), 2};
+  Usage max_release{
+      compute_notional(original.get_reserve_price(), original.get_uncanceled_quantity()), 2};
   // Each share of a passive replacement rests, or has executed at the original's price meanwhile.
   // After a reduction that share may be one that the reduction's own bound counts.
   if (!order.may_take_liquidity && original.cancel_quantity == kMaxQuantity) {
@@ -106,18 +117,18 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
     max_release.order_count = order.open_quantity > 0 ? 1 : 2;
   }
   max_release.amount += reservation.amount.units;
-  send_request(order.engine_id,
-               ReplaceRequest{.policy = order.policy,
-                              .order_id = order.id,
-                              .original_order_id = original.id,
-                              .quantity = chain_quantity,
-                              .price = order.price,
-                              .reserve_price = reservation.reserve_price,
-                              .self_trade_prevention = mode,
-                              .reports_chain = true,
-                              .additional_reserved = reservation.amount,
-                              .attributes = order.attributes},
-               add_pending_order(order, max_release, mode));
+  send_order<ExtendedReplaceRequest>(order,
+                                     ReplaceRequest{.policy = order.policy,
+                                                    .order_id = order.id,
+                                                    .original_order_id = original.id,
+                                                    .quantity = chain_quantity,
+                                                    .price = order.price,
+                                                    .reserve_price = reservation.reserve_price,
+                                                    .self_trade_prevention = mode,
+                                                    .reports_chain = true,
+                                                    .additional_reserved = reservation.amount,
+                                                    .attributes = order.attributes},
+                                     add_pending_order(order, max_release, mode));
   ++orders_.find(original.id)->pending_replace_count;
   ++pending_replace_count_;
   highest_replacement_id_ = order.id;
@@ -187,7 +198,7 @@ inline void OrderTracker::send_reduction(Order& order, const Reduction& reductio
                                          Quantity max_removed_quantity) {
   order.has_pending_reduction = true;
   const Quantity quantity = order.cancel_quantity;
-  const Usage max_release{compute_notional(order.price, max_removed_quantity),
+  const Usage max_release{compute_notional(order.get_reserve_price(), max_removed_quantity),
                           quantity == 0 ? 1 : 0};
   if (reduction.side == Side{}) [[likely]] {
     const CancelRequest request{
@@ -504,12 +515,13 @@ inline ClientReport OrderTracker::describe_order(ReportType type, const Order& o
                                                  std::uint64_t reference, WallTime time) const {
   return {.type = type,
           .side = order.side,
-          .time_in_force = order.policy.get_time_in_force(),
+          .policy = order.policy,
           .time = time,
           .order_id = order.id,
           .quantity = order.open_quantity,
           .price = order.price,
           .symbol = context_.reference_data.find_instrument(order.instrument_id)->symbol,
+          .minimum_quantity = order.minimum_quantity,
           .reference = reference,
           .attributes = order.attributes};
 }
@@ -525,12 +537,14 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
   switch (message.outcome) {
     case Outcome::kAccepted:
       report.type = ReportType::kAccepted;
+      order.kept_reserve_price = {};
       report.commit_time = order.requests_commit_time ? response.commit_time : WallTime{};
       context_.metrics.latency_histogram.record_value(
           to_wrapping_microseconds(context_.now.monotonic) - order.arrival_time_us);
       break;
     case Outcome::kReplaced:
       report.type = ReportType::kReplaced;
+      order.kept_reserve_price = {};
       report.original_order_id = message.get_original_order_id();
       order.executed_quantity += order.open_quantity - message.quantity;  // Raced the replace.
       order.open_quantity = message.quantity;
@@ -549,6 +563,10 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
     case Outcome::kCanceled:
       report.type = ReportType::kCanceled;
       order.open_quantity -= message.quantity;
+      break;
+    case Outcome::kReserved:
+      order.kept_reserve_price = message.get_price();
+      has_report = false;
       break;
     case Outcome::kRejected:
     case Outcome::kIgnored:
@@ -577,7 +595,8 @@ void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order
                     .price = open_order.price,
                     .open_quantity = open_order.open_quantity,
                     .executed_quantity = open_order.executed_quantity,
-                    .attributes = open_order.attributes};
+                    .attributes = open_order.attributes,
+                    .policy = ExecutionPolicy::from_bits(open_order.policy_bits)};
   insert_order(order);
   ClientReport report =
       describe_order(ReportType::kAccepted, order, open_order.order_reference, entry_time);

@@ -189,6 +189,9 @@ class OrderTracker {
   };
 
   void send_request(EngineId engine_id, auto request, PendingRequest pending);
+  /// Sends an Enter or Replace, as the `Extended` message if `order` needs that.
+  template <typename Extended>
+  void send_order(const Order& order, const auto& request, const PendingRequest& pending);
   /// Also counts the order if it is a taker.
   [[nodiscard]] PendingRequest add_pending_order(const Order& order, Usage max_release,
                                                  SelfTradePrevention mode);

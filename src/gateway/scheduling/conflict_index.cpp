@@ -29,6 +29,14 @@ boost::container::static_vector<BookSide, 2> list_selected_sides(const ClientReq
   return sides;
 }
 
+/// A market order crosses every opposite order.
+Price get_limit_price(const HeldRequest& held) {
+  if (held.request.policy.is_market()) {
+    return held.book_side.side.is_buy ? kMaxPrice : Price{};
+  }
+  return held.request.price;
+}
+
 }  // namespace
 
 void ConflictIndex::add_request(HeldRequest& held, std::optional<BookSide> original_side) {
@@ -115,7 +123,7 @@ void ConflictIndex::add_order_request(HeldRequest& held, std::optional<BookSide>
   ++entry.request_count;
   entry.book_side = merge_sides(entry.book_side, held.book_side);
   if (held.book_side.state == State::kKnown) {
-    prices_.insert({held.book_side.side, request.price});
+    prices_.insert({held.book_side.side, get_limit_price(held)});
   }
   ambiguous_count_ += held.book_side.state == State::kAmbiguous ? 1 : 0;
 }
@@ -129,7 +137,7 @@ void ConflictIndex::remove_order_request(const HeldRequest& held) {
   --orders_.at(request.order_id).request_count;
   erase_unused_entry(request.order_id);
   if (held.book_side.state == State::kKnown) {
-    prices_.erase(prices_.lower_bound({held.book_side.side, request.price}));
+    prices_.erase(prices_.lower_bound({held.book_side.side, get_limit_price(held)}));
   }
   ambiguous_count_ -= held.book_side.state == State::kAmbiguous ? 1 : 0;
 }

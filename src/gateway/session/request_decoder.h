@@ -16,9 +16,37 @@ namespace kestrel::gateway {
          side == Side::kSellShortExempt;
 }
 
-/// `request` is an Enter Order or a Replace Order. Returns std::nullopt for an unsupported value.
-[[nodiscard]] std::optional<ExecutionPolicy> decode_policy(const auto& request) {
-  return ExecutionPolicy::from_time_in_force(request.time_in_force);
+// In the next four functions, `request` is an Enter Order or a Replace Order.
+
+/// A minimum of one share changes nothing.
+[[nodiscard]] Quantity get_minimum_quantity(const auto& request) {
+  return request.minimum_quantity > 1 ? request.minimum_quantity : 0;
+}
+
+/// The result has a meaning only if `request` is valid.
+[[nodiscard]] ExecutionPolicy decode_policy(const auto& request) {
+  using enum ExecutionPolicy::Lifetime;
+  ExecutionPolicy::Terms terms{
+      .lifetime = request.time_in_force == TimeInForce::kDay ? kDay : kImmediateOrCancel,
+      .is_post_only = request.post_only == ouch::kPostOnly,
+      .is_market = ouch::is_market_price(request.price)};
+  if (get_minimum_quantity(request) == request.quantity) [[unlikely]] {
+    terms.lifetime = kFillOrKill;
+  }
+  return ExecutionPolicy{terms};
+}
+
+/// Checks the options that make an order conditional.
+[[nodiscard]] RejectReason validate_conditions(const auto& request) {
+  if (get_minimum_quantity(request) != 0 &&
+      (request.minimum_quantity > request.quantity ||
+       request.time_in_force != TimeInForce::kImmediateOrCancel)) {
+    return RejectReason::kInvalidMinimumQuantity;
+  }
+  const char post_only = request.post_only.value_or('N');
+  const bool is_supported = post_only == 'N' || post_only == ' ' ||
+                            (post_only == ouch::kPostOnly && decode_policy(request).is_supported());
+  return is_supported ? RejectReason{} : RejectReason::kUnsupportedOption;
 }
 
 /// Checks the fields that Enter Order and Replace Order share.
@@ -27,10 +55,12 @@ template <typename Request>
   if (request.quantity == 0 || request.quantity > kMaxQuantity) {
     return RejectReason::kInvalidQuantity;
   }
-  if (request.price == 0 || request.price > to_underlying(kMaxPrice)) {
+  if (request.price == 0 ||
+      (request.price > to_underlying(kMaxPrice) && !ouch::is_market_price(request.price))) {
     return RejectReason::kInvalidPrice;
   }
-  if (!decode_policy(request)) {
+  if (request.time_in_force != TimeInForce::kDay &&
+      request.time_in_force != TimeInForce::kImmediateOrCancel) {
     return RejectReason::kUnsupportedTimeInForce;
   }
   if (request.display != 'Y' && request.display != 'A') {
@@ -39,7 +69,8 @@ template <typename Request>
   if (request.sweep != 'N') {
     return RejectReason::kSweepNotAllowed;
   }
-  return request.unsupported_option ? RejectReason::kUnsupportedOption : RejectReason{};
+  return request.unsupported_option ? RejectReason::kUnsupportedOption
+                                    : validate_conditions(request);
 }
 
 [[nodiscard]] inline RejectReason validate_enter(const ouch::EnterOrder& request) {
@@ -64,26 +95,28 @@ template <typename Request>
 [[nodiscard]] inline ClientRequest convert_request(const ouch::EnterOrder& request) {
   return {.type = RequestType::kEnter,
           .side = request.side,
-          .policy = decode_policy(request).value_or(ExecutionPolicy{}),
+          .policy = decode_policy(request),
           .invalid_reason = validate_enter(request),
           .requests_commit_time = request.requests_commit_time,
           .order_id = request.order_id,
           .quantity = request.quantity,
           .price = static_cast<Price>(request.price),
           .symbol = request.symbol,
-          .attributes = {request.client_order_id, request.display, request.capacity}};
+          .attributes = {request.client_order_id, request.display, request.capacity},
+          .minimum_quantity = get_minimum_quantity(request)};
 }
 
 [[nodiscard]] inline ClientRequest convert_request(const ouch::ReplaceOrder& request) {
   return {.type = RequestType::kReplace,
           .side = request.unchanged_side.value_or(Side{}),
-          .policy = decode_policy(request).value_or(ExecutionPolicy{}),
+          .policy = decode_policy(request),
           .invalid_reason = validate_terms(request),
           .order_id = request.order_id,
           .original_order_id = request.original_order_id,
           .quantity = request.quantity,
           .price = static_cast<Price>(request.price),
-          .attributes = {request.client_order_id, request.display}};
+          .attributes = {request.client_order_id, request.display},
+          .minimum_quantity = get_minimum_quantity(request)};
 }
 
 [[nodiscard]] inline ClientRequest convert_request(const ouch::CancelOrder& request) {

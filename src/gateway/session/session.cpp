@@ -13,6 +13,19 @@ constexpr std::size_t kMaxReplayBacklogBytes = 64 << 10;
 /// Four for each account of the largest login.
 constexpr std::size_t kMaxDeferredQueryCount = 1024;
 
+void add_conditions(const ClientReport& report, auto& message) {
+  const ExecutionPolicy policy = report.policy;
+  message.cross = ouch::get_cross_code(policy.get_cross());
+  message.minimum_quantity = report.minimum_quantity;
+  if (policy.is_post_only()) {
+    message.post_only = ouch::kPostOnly;
+  }
+  if (policy.is_market()) {
+    message.price =
+        policy.get_cross() == CrossType::kNone ? ouch::kMarketPrice : ouch::kCrossMarketPrice;
+  }
+}
+
 /// Fills the fields that Accepted and Replaced share.
 template <typename Message>
 Message make_order_message(const ClientReport& report) {
@@ -22,13 +35,16 @@ Message make_order_message(const ClientReport& report) {
                   .quantity = report.quantity,
                   .symbol = report.symbol,
                   .price = to_underlying(report.price),
-                  .time_in_force = report.time_in_force,
+                  .time_in_force = report.policy.get_time_in_force(),
                   .display = report.attributes.display,
                   .order_reference = report.reference,
                   .capacity = report.attributes.capacity,
                   .state = report.quantity > 0 ? ouch::OrderState::kLive : ouch::OrderState::kDead,
                   .client_order_id = report.attributes.client_order_id,
                   .account_index = report.account_index};
+  if (!report.policy.is_plain() || report.minimum_quantity != 0) [[unlikely]] {
+    add_conditions(report, message);
+  }
   if constexpr (std::same_as<Message, ouch::Replaced>) {
     message.original_order_id = report.original_order_id;
   } else {
@@ -44,11 +60,11 @@ ouch::Executed make_executed(const ClientReport& report) {
                          .order_id = report.order_id,
                          .quantity = report.quantity,
                          .price = to_underlying(report.price),
-                         .liquidity = static_cast<Liquidity>(report.code),
                          .match_number = MatchNumber{report.reference},
                          .account_index = report.account_index,
                          .is_restated = report.is_restated,
                          .is_of_current_day = report.is_of_current_day};
+  message.set_sided_liquidity(static_cast<Liquidity>(report.code));
   if (report.is_restated && report.side != Side{}) [[unlikely]] {
     message.order_side = report.side;
     message.order_symbol = report.symbol;

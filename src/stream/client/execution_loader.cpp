@@ -75,7 +75,7 @@ void note_last_match(auto& engine, const StreamEvent& event) {
   const auto report = event.get_body<TradeReport>();
   if (report.match_number == engine.last_match_number) {
     engine.last_match_sequence = std::max(engine.last_match_sequence, event.sequence);
-    engine.has_taker_report = engine.has_taker_report || report.liquidity == Liquidity::kRemoved;
+    engine.has_taker_report = engine.has_taker_report || !is_maker_report(report.liquidity);
   }
 }
 

@@ -22,7 +22,11 @@ ReplaceRequest make_replace(std::uint32_t order_id, std::uint32_t original_id) {
 TEST_F(EngineTest, EveryUnsupportedPolicyIsRejectedAndReleasesItsReservation) {
   send_message(make_order(0, 1, Side::kBuy, 1, 100));
   take_responses();
+  const std::set<std::uint32_t> supported_bits{0x02, 0x20, 0x40, 0x41, 0x42};
   for (std::uint32_t bits = 2; bits <= UINT8_MAX; ++bits) {
+    if (supported_bits.contains(bits)) {
+      continue;
+    }
     EnterRequest order = make_order(0, 2 * bits, Side::kBuy, 1, 100);
     ReplaceRequest replace = make_replace(2 * bits + 1, 1);
     order.policy = replace.policy = std::bit_cast<ExecutionPolicy>(static_cast<std::uint8_t>(bits));

@@ -410,7 +410,7 @@ TEST_F(PlainClientTest, StandardOptionsAreHarmlessWithDefaultOrUnchangedValues) 
   };
   EXPECT_THAT(execute_request(make_buy(1, 1), "\5\2FIRM\5\3\0\0\0\0\2\6L\2\14N\2\35*"sv),
               ElementsAre("accepted 1 1"));
-  EXPECT_THAT(execute_request(make_buy(2, 1), "\2\14P"),
+  EXPECT_THAT(execute_request(make_buy(2, 1), "\2\6M"),
               ElementsAre("rejected 2 unsupported_option"));
   EXPECT_THAT(execute_request(make_replace(1, 3, 2), "\2\33B"), ElementsAre("replaced 1>3 2"));
   EXPECT_THAT(execute_request(make_replace(3, 4, 2), "\2\33S"), ElementsAre("canceled 3 2 Z"));

@@ -6,6 +6,10 @@
 namespace kestrel::gateway {
 namespace {
 
+std::string describe_report(const ouch::TradingStatus& report) {
+  return fmt::format("status {} {}", trim_text(report.symbol), to_underlying(report.state));
+}
+
 std::string describe_report(const ouch::SystemEvent& report) {
   return fmt::format("event {}", to_underlying(report.code));
 }

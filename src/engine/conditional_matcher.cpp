@@ -1,0 +1,86 @@
+#include "engine/conditional_matcher.h"
+
+#include <algorithm>
+
+#include "core/trading_rules.h"
+
+namespace kestrel {
+
+void ConditionalMatcher::match_order(Taker taker, Quantity minimum_quantity) {
+  if (taker.policy.is_post_only() && matcher_.has_maker(taker)) {
+    return matcher_.finish_order(taker, CancelReason::kPostOnly);
+  }
+  if (taker.policy.is_market()) {
+    taker.key = compute_collar(taker);
+  }
+  const Quantity open_quantity = taker.order.open_quantity;
+  minimum_quantity = taker.policy.get_lifetime() == ExecutionPolicy::Lifetime::kFillOrKill
+                         ? open_quantity
+                         : std::min(minimum_quantity, open_quantity);
+  if (minimum_quantity > 0) {
+    match_minimum(taker, minimum_quantity);
+  } else {
+    sweep_book(taker);
+  }
+}
+
+PriceLevels::Key ConditionalMatcher::compute_collar(const Taker& taker) const {
+  const InstrumentId instrument_id = taker.order.instrument_id;
+  const InstrumentRules& rules = market_.get_instruments()[to_underlying(instrument_id)];
+  const PriceRange collar = PriceRange::around(orders_.read_order(find_best_maker(taker)).price,
+                                               kDefaultTradingRules.market_collar_bps);
+  const PriceRange band = rules.get_band().round_inward(rules.tick_size);
+  const PriceRange limits = collar.round_inward(rules.tick_size);
+  const bool is_bid = is_buy(taker.order.side);
+  return orders_.get_levels().make_key(
+      instrument_id, is_bid,
+      is_bid ? std::min(limits.upper, band.upper) : std::max(limits.lower, band.lower));
+}
+
+// It must count exactly what sweep_book would execute.
+void ConditionalMatcher::match_minimum(const Taker& taker, Quantity minimum_quantity) {
+  steps_.run_step(
+      [this, taker, missing_quantity = minimum_quantity, index = find_best_maker(taker)]() mutable {
+        const Order& maker = orders_.read_order(index);
+        const SelfTradePrevention prevention = maker.account_index == taker.order.account_index
+                                                   ? taker.self_trade_prevention
+                                                   : SelfTradePrevention::kOff;
+        const bool is_skipped = prevention == SelfTradePrevention::kCancelOldest;
+        if (index == kNoOrder || !can_reach_maker(taker, maker) ||
+            prevention == SelfTradePrevention::kCancelNewest ||
+            (!is_skipped && maker.price > taker.reserve_price)) {
+          matcher_.finish_order(taker, CancelReason::kImmediateOrCancel);
+          return true;
+        }
+        missing_quantity -= is_skipped ? 0 : std::min(missing_quantity, maker.open_quantity);
+        if (missing_quantity == 0) {
+          sweep_book(taker);
+          return true;
+        }
+        index = orders_.get_levels().find_next_order(orders_.get_node(index));
+        return false;
+      });
+}
+
+bool ConditionalMatcher::can_reach_maker(const Taker& taker, const Order& maker) const {
+  return orders_.make_key(maker).rank <= taker.key.get_opposite().rank;
+}
+
+void ConditionalMatcher::sweep_book(const Taker& taker) {
+  steps_.run_step([this, taker] {
+    std::optional<CancelReason> cancel_reason;
+    if (matcher_.has_maker(taker)) {
+      cancel_reason = matcher_.match_best_order(taker);
+      if (!cancel_reason && matcher_.has_maker(taker)) {
+        return false;
+      }
+    }
+    if (!cancel_reason && taker.policy.is_market() && find_best_maker(taker) != kNoOrder) {
+      cancel_reason = CancelReason::kReservePrice;  // OUCH has this code for a market collar.
+    }
+    matcher_.finish_order(taker, cancel_reason);
+    return true;
+  });
+}
+
+}  // namespace kestrel

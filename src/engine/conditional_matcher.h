@@ -1,0 +1,36 @@
+#pragma once
+
+#include "engine/market_table.h"
+#include "engine/matcher.h"
+
+namespace kestrel {
+
+/// Matches the orders that have a condition: post-only, a minimum quantity, or a market order's
+/// collar. Plain orders go to the Matcher directly, and so pay for none of them.
+class ConditionalMatcher {
+ public:
+  ConditionalMatcher(const OrderStore& orders, const MarketTable& market, Matcher& matcher,
+                     StepQueue& steps)
+      : orders_{orders}, market_{market}, matcher_{matcher}, steps_{steps} {}
+
+  /// As Matcher::match_order. `minimum_quantity` is 0 for none.
+  void match_order(Taker taker, Quantity minimum_quantity);
+
+ private:
+  [[nodiscard]] OrderIndex find_best_maker(const Taker& taker) const {
+    return orders_.get_levels().find_best_order(taker.key.get_opposite().book_index);
+  }
+  /// Returns the limit of a market order.
+  [[nodiscard]] PriceLevels::Key compute_collar(const Taker& taker) const;
+  /// Sweeps if that would execute `minimum_quantity`, and otherwise cancels the order.
+  void match_minimum(const Taker& taker, Quantity minimum_quantity);
+  [[nodiscard]] bool can_reach_maker(const Taker& taker, const Order& maker) const;
+  void sweep_book(const Taker& taker);
+
+  const OrderStore& orders_;
+  const MarketTable& market_;
+  Matcher& matcher_;
+  StepQueue& steps_;
+};
+
+}  // namespace kestrel
