@@ -164,6 +164,122 @@ void measure_pauses(benchmark::State& state) {
   }
 }
 
+struct OrderTypeCase {
+  ExecutionPolicy::Terms maker_terms;
+  ExecutionPolicy::Terms taker_terms{.lifetime = ExecutionPolicy::Lifetime::kImmediateOrCancel};
+  Quantity minimum_quantity = 0;
+  std::uint16_t volatility_bps = 0;
+};
+
+/// One iteration is one request: in turn a maker, and a taker that fills it.
+void match_order_type(benchmark::State& state, const OrderTypeCase& order_type) {
+  constexpr std::uint32_t kPairCount = 10;
+  FencedEngine engine{2};
+  const Instrument& instrument = engine.harness.genesis.instruments.at(0);
+  const TradingRulesChange change{.rules = {.volatility_bps = order_type.volatility_bps}};
+  engine.apply_command(to_bytes(EngineCommand{.event = make_event(EventType::kTradingRulesChanged,
+                                                                  kNoAccount, change)}),
+                       make_sequencer_node());
+  const std::uint32_t tick = to_underlying(instrument.tick_size);
+  const Price price{
+      std::midpoint(to_underlying(instrument.lower_band), to_underlying(instrument.upper_band)) /
+      tick * tick};
+  const auto make_order = [&](Side side, std::uint32_t order_id, ExecutionPolicy::Terms terms) {
+    const Price limit = terms.is_market ? instrument.upper_band : price;
+    return EnterRequest{.quantity = 10,
+                        .side = pack_side(side),
+                        .account_id = AccountId{is_buy(side) ? 1U : 0U},
+                        .order_id = OrderId{order_id},
+                        .instrument_id = instrument.id,
+                        .epoch = kEpoch,
+                        .price = limit,
+                        .reserve_price = limit,
+                        .policy = ExecutionPolicy{terms}};
+  };
+  std::vector<ByteBuffer> commands(kTimedRequestCount / (2 * kPairCount));
+  for (std::uint32_t index = 0; index < kTimedRequestCount / 2; ++index) {
+    ByteBuffer& command = commands[index / kPairCount];
+    append_value(command, make_order(Side::kSell, index + 1, order_type.maker_terms));
+    const EnterRequest taker = make_order(Side::kBuy, index + 1, order_type.taker_terms);
+    order_type.minimum_quantity == 0
+        ? append_value(command, taker)
+        : append_value(command, ExtendedEnterRequest{taker, order_type.minimum_quantity});
+  }
+  for (auto command = commands.begin(); state.KeepRunningBatch(2 * kPairCount); ++command) {
+    engine.apply_command(*command);
+  }
+  state.counters["matches"] =
+      static_cast<double>(engine.harness.metrics.get_value("engine_matches_total"));
+}
+
+/// Times an auction of a million orders, in seconds. Between two of its log entries, the engine
+/// serves other instruments. The first argument is the number of prices, and the second the number
+/// of orders that rest before the call.
+void measure_auction(benchmark::State& state) {
+  constexpr std::uint32_t kOrderCount = 1'000'000;
+  const auto price_count = static_cast<std::uint32_t>(state.range(0));
+  std::array engines{FencedEngine{kAccountCount}, FencedEngine{kAccountCount}};
+  Instrument instrument = engines[0].harness.genesis.instruments.at(0);
+  instrument.tick_size = instrument.lower_band = Price{1};
+  instrument.upper_band = Price{price_count};
+  const auto make_command = [](EventType type, const auto& body) {
+    return EngineCommand{.event = make_event(type, kNoAccount, body)};
+  };
+  bench::Random random{1};
+  const auto enter_orders = [&](std::uint32_t begin, std::uint32_t end, bool may_cross) {
+    for (std::uint32_t index = begin; index < end; ++index) {
+      const bool is_bid = index % 2 == 0;
+      const std::uint32_t range = may_cross ? price_count : price_count / 2;
+      const Price price{static_cast<std::uint32_t>(1 + random.draw_index(range) +
+                                                   (is_bid ? 0 : price_count - range))};
+      const EnterRequest request{
+          .quantity = static_cast<Quantity>(1 + random.draw_index(100)),
+          .side = pack_side(is_bid ? Side::kBuy : Side::kSell),
+          .account_id = static_cast<AccountId>(random.draw_index(kAccountCount)),
+          .order_id = OrderId{index + 1},
+          .instrument_id = instrument.id,
+          .epoch = kEpoch,
+          .price = price,
+          .reserve_price = is_bid ? price : instrument.upper_band};
+      for (FencedEngine& engine : engines) {
+        engine.apply_command(to_bytes(request));
+      }
+    }
+  };
+  const auto time_action = [&](const std::string& name, TradingAction::Kind kind) {
+    const auto command = make_command(EventType::kTradingAction,
+                                      TradingAction{{instrument.symbol, instrument.id}, kind});
+    std::vector<double> times;
+    do {
+      const bool is_first = times.empty();
+      const std::vector<double> slice_times = time_each_slice(engines, [&](Engine& replica) {
+        is_first ? replica.on_messages(make_sequencer_node(), to_bytes(command), {})
+                 : replica.on_timer({});
+      });
+      times.push_back(std::reduce(slice_times.begin(), slice_times.end()));
+      for (FencedEngine& engine : engines) {
+        engine.apply_command({});
+      }
+    } while (engines[0].harness.channels.get_timer_time() <= WallTime{});
+    state.counters[name + "_total"] = std::reduce(times.begin(), times.end());
+    state.counters[name + "_longest_entry"] = std::ranges::max(times);
+    state.counters[name + "_entries"] = static_cast<double>(times.size());
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    for (FencedEngine& engine : engines) {
+      engine.apply_command(to_bytes(make_command(EventType::kInstrumentChanged, instrument)),
+                           make_sequencer_node());
+    }
+    const auto resting_count = static_cast<std::uint32_t>(state.range(1));
+    enter_orders(0, resting_count, /*may_cross=*/false);
+    time_action("call", TradingAction::Kind::kCall);
+    enter_orders(resting_count, kOrderCount, /*may_cross=*/true);
+    time_action("cross", TradingAction::Kind::kUncross);
+    state.counters["matches"] =
+        static_cast<double>(engines[0].harness.metrics.get_value("engine_matches_total"));
+  }
+}
+
 void set_options(benchmark::internal::Benchmark* benchmark) {
   benchmark->ArgName("batch")->Arg(20)->Iterations(kTimedRequestCount);
 }
@@ -181,7 +297,24 @@ BENCHMARK_CAPTURE(match_requests, cancel_heavy, "cancel-heavy")->Apply(set_optio
 BENCHMARK_CAPTURE(match_requests, deep_book, "deep-book")->Apply(set_options);
 BENCHMARK_CAPTURE(match_with_cold_caches, standard, "standard")->Apply(set_cold_options<3>);
 BENCHMARK_CAPTURE(match_with_cold_caches, standard, "standard")->Apply(set_cold_options<20>);
+BENCHMARK_CAPTURE(match_order_type, plain, {})->Iterations(kTimedRequestCount);
+BENCHMARK_CAPTURE(match_order_type, post_only, {.maker_terms = {.is_post_only = true}})
+    ->Iterations(kTimedRequestCount);
+BENCHMARK_CAPTURE(match_order_type, fill_or_kill,
+                  {.taker_terms = {.lifetime = ExecutionPolicy::Lifetime::kFillOrKill}})
+    ->Iterations(kTimedRequestCount);
+BENCHMARK_CAPTURE(match_order_type, minimum_quantity, {.minimum_quantity = 5})
+    ->Iterations(kTimedRequestCount);
+BENCHMARK_CAPTURE(match_order_type, market, {.taker_terms = {.is_market = true}})
+    ->Iterations(kTimedRequestCount);
+BENCHMARK_CAPTURE(match_order_type, volatility_band, {.volatility_bps = 500})
+    ->Iterations(kTimedRequestCount);
 BENCHMARK(measure_pauses)->Iterations(1)->Unit(benchmark::kSecond);
+BENCHMARK(measure_auction)
+    ->ArgNames({"prices", "resting"})
+    ->ArgsProduct({{2, 2000, 200'000}, {0, 500'000}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
 
 }  // namespace
 }  // namespace kestrel::engine_benchmark

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
-#include "core/trading_rules.h"
-
 namespace kestrel {
 
 void ConditionalMatcher::match_order(Taker taker, Quantity minimum_quantity) {
+  const InstrumentId instrument_id = taker.order.instrument_id;
+  if (taker.order.open_quantity > 0 && statuses_.must_wait(instrument_id, taker.policy)) {
+    return matcher_.hide_order(taker);
+  }
   if (taker.policy.is_post_only() && matcher_.has_maker(taker)) {
     return matcher_.finish_order(taker, CancelReason::kPostOnly);
   }
@@ -17,18 +19,22 @@ void ConditionalMatcher::match_order(Taker taker, Quantity minimum_quantity) {
   minimum_quantity = taker.policy.get_lifetime() == ExecutionPolicy::Lifetime::kFillOrKill
                          ? open_quantity
                          : std::min(minimum_quantity, open_quantity);
+  const PriceRange band = matcher_.has_maker(taker)
+                              ? statuses_.update_volatility_band(instrument_id, taker.time)
+                              : PriceRange{};
   if (minimum_quantity > 0) {
-    match_minimum(taker, minimum_quantity);
+    match_minimum(taker, band, minimum_quantity);
   } else {
-    sweep_book(taker);
+    sweep_book(taker, band);
   }
 }
 
 PriceLevels::Key ConditionalMatcher::compute_collar(const Taker& taker) const {
   const InstrumentId instrument_id = taker.order.instrument_id;
-  const InstrumentRules& rules = market_.get_instruments()[to_underlying(instrument_id)];
-  const PriceRange collar = PriceRange::around(orders_.read_order(find_best_maker(taker)).price,
-                                               kDefaultTradingRules.market_collar_bps);
+  const InstrumentRules& rules = market_.get_rules(instrument_id);
+  const PriceRange collar =
+      PriceRange::around(orders_.read_order(find_best_maker(taker)).price,
+                         statuses_.get_rules(instrument_id).market_collar_bps);
   const PriceRange band = rules.get_band().round_inward(rules.tick_size);
   const PriceRange limits = collar.round_inward(rules.tick_size);
   const bool is_bid = is_buy(taker.order.side);
@@ -38,42 +44,51 @@ PriceLevels::Key ConditionalMatcher::compute_collar(const Taker& taker) const {
 }
 
 // It must count exactly what sweep_book would execute.
-void ConditionalMatcher::match_minimum(const Taker& taker, Quantity minimum_quantity) {
-  steps_.run_step(
-      [this, taker, missing_quantity = minimum_quantity, index = find_best_maker(taker)]() mutable {
-        const Order& maker = orders_.read_order(index);
-        const SelfTradePrevention prevention = maker.account_index == taker.order.account_index
-                                                   ? taker.self_trade_prevention
-                                                   : SelfTradePrevention::kOff;
-        const bool is_skipped = prevention == SelfTradePrevention::kCancelOldest;
-        if (index == kNoOrder || !can_reach_maker(taker, maker) ||
-            prevention == SelfTradePrevention::kCancelNewest ||
-            (!is_skipped && maker.price > taker.reserve_price)) {
-          matcher_.finish_order(taker, CancelReason::kImmediateOrCancel);
-          return true;
-        }
-        missing_quantity -= is_skipped ? 0 : std::min(missing_quantity, maker.open_quantity);
-        if (missing_quantity == 0) {
-          sweep_book(taker);
-          return true;
-        }
-        index = orders_.get_levels().find_next_order(orders_.get_node(index));
-        return false;
-      });
+void ConditionalMatcher::match_minimum(const Taker& taker, PriceRange band,
+                                       Quantity minimum_quantity) {
+  steps_.run_step([this, taker, band, missing_quantity = minimum_quantity,
+                   index = find_best_maker(taker)]() mutable {
+    const Order& maker = orders_.read_order(index);
+    const SelfTradePrevention prevention = maker.account_index == taker.order.account_index
+                                               ? taker.self_trade_prevention
+                                               : SelfTradePrevention::kOff;
+    const bool is_skipped = prevention == SelfTradePrevention::kCancelOldest;
+    if (index == kNoOrder || !can_reach_maker(taker, maker) || !band.contains(maker.price) ||
+        prevention == SelfTradePrevention::kCancelNewest ||
+        (!is_skipped && maker.price > taker.reserve_price)) {
+      matcher_.finish_order(taker, CancelReason::kImmediateOrCancel);
+      return true;
+    }
+    missing_quantity -= is_skipped ? 0 : std::min(missing_quantity, maker.open_quantity);
+    if (missing_quantity == 0) {
+      sweep_book(taker, band);
+      return true;
+    }
+    index = orders_.get_levels().find_next_order(orders_.get_node(index));
+    return false;
+  });
 }
 
 bool ConditionalMatcher::can_reach_maker(const Taker& taker, const Order& maker) const {
   return orders_.make_key(maker).rank <= taker.key.get_opposite().rank;
 }
 
-void ConditionalMatcher::sweep_book(const Taker& taker) {
-  steps_.run_step([this, taker] {
+void ConditionalMatcher::sweep_book(const Taker& taker, PriceRange band) {
+  steps_.run_step([this, taker, band] {
+    const auto can_match = [&] {
+      return matcher_.has_maker(taker) &&
+             band.contains(orders_.read_order(find_best_maker(taker)).price);
+    };
     std::optional<CancelReason> cancel_reason;
-    if (matcher_.has_maker(taker)) {
+    if (can_match()) {
       cancel_reason = matcher_.match_best_order(taker);
-      if (!cancel_reason && matcher_.has_maker(taker)) {
+      if (!cancel_reason && can_match()) {
         return false;
       }
+    }
+    if (!cancel_reason && matcher_.has_maker(taker)) {
+      interrupt_sweep(taker, band);
+      return true;
     }
     if (!cancel_reason && taker.policy.is_market() && find_best_maker(taker) != kNoOrder) {
       cancel_reason = CancelReason::kReservePrice;  // OUCH has this code for a market collar.
@@ -81,6 +96,15 @@ void ConditionalMatcher::sweep_book(const Taker& taker) {
     matcher_.finish_order(taker, cancel_reason);
     return true;
   });
+}
+
+void ConditionalMatcher::interrupt_sweep(const Taker& taker, PriceRange band) {
+  auctioneer_.start_volatility_call(taker.order.instrument_id, band);
+  if (taker.policy.can_rest()) {
+    matcher_.hide_order(taker);
+  } else {
+    matcher_.finish_order(taker, CancelReason::kImmediateOrCancel);
+  }
 }
 
 }  // namespace kestrel

@@ -1,17 +1,22 @@
 #pragma once
 
-#include "engine/market_table.h"
-#include "engine/matcher.h"
+#include "engine/auctioneer.h"
 
 namespace kestrel {
 
-/// Matches the orders that have a condition: post-only, a minimum quantity, or a market order's
-/// collar. Plain orders go to the Matcher directly, and so pay for none of them.
+/// Matches the orders that have a condition: post-only, a minimum quantity, a market order's
+/// collar, a volatility band or an auction. Plain orders go to the Matcher directly, and so pay for
+/// none of them.
 class ConditionalMatcher {
  public:
-  ConditionalMatcher(const OrderStore& orders, const MarketTable& market, Matcher& matcher,
-                     StepQueue& steps)
-      : orders_{orders}, market_{market}, matcher_{matcher}, steps_{steps} {}
+  ConditionalMatcher(const OrderStore& orders, const MarketTable& market, StatusTable& statuses,
+                     Auctioneer& auctioneer, Matcher& matcher, StepQueue& steps)
+      : orders_{orders},
+        market_{market},
+        statuses_{statuses},
+        auctioneer_{auctioneer},
+        matcher_{matcher},
+        steps_{steps} {}
 
   /// As Matcher::match_order. `minimum_quantity` is 0 for none.
   void match_order(Taker taker, Quantity minimum_quantity);
@@ -23,12 +28,16 @@ class ConditionalMatcher {
   /// Returns the limit of a market order.
   [[nodiscard]] PriceLevels::Key compute_collar(const Taker& taker) const;
   /// Sweeps if that would execute `minimum_quantity`, and otherwise cancels the order.
-  void match_minimum(const Taker& taker, Quantity minimum_quantity);
+  void match_minimum(const Taker& taker, PriceRange band, Quantity minimum_quantity);
   [[nodiscard]] bool can_reach_maker(const Taker& taker, const Order& maker) const;
-  void sweep_book(const Taker& taker);
+  /// A match outside the volatility band `band` starts a call instead.
+  void sweep_book(const Taker& taker, PriceRange band);
+  void interrupt_sweep(const Taker& taker, PriceRange band);
 
   const OrderStore& orders_;
   const MarketTable& market_;
+  StatusTable& statuses_;
+  Auctioneer& auctioneer_;
   Matcher& matcher_;
   StepQueue& steps_;
 };

@@ -37,7 +37,7 @@ bool has_supported_terms(const auto& request) {
       return false;
     }
   }
-  return (policy.is_plain() || (policy.is_supported() && policy.get_cross() == CrossType::kNone)) &&
+  return policy.is_supported() &&
          request.self_trade_prevention <= SelfTradePrevention::kCancelOldest;
 }
 
@@ -60,7 +60,8 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       market_{context.genesis.market},
       responses_{channels},
       feed_{context},
-      matcher_{context, accounts_, orders_, responses_, feed_, channels, steps_},
+      matcher_{context,    accounts_, orders_,  book_, last_trades_,
+               responses_, feed_,     channels, steps_},
       last_order_reference_{get_engine_base(context)},
       request_count_{context.metrics.add_counter(
           "engine_requests_total", "Order requests admitted under the current epoch")},
@@ -72,11 +73,16 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
           context.metrics.add_counter("engine_stale_control_rejects_total",
                                       "Requests checked before a newer control or market open")},
       fence_count_{context.metrics.add_counter("engine_fences_total", "Fences committed")},
-      open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")} {
+      open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")},
+      statuses_{context, market_, last_trades_, feed_, channels},
+      auctioneer_{context,  market_, statuses_, book_,  crosses_,
+                  matcher_, feed_,   channels,  steps_, command_time_} {
   for (const Instrument& instrument : context.genesis.instruments) {
     set_instrument(instrument);
   }
   orders_.reserve_accounts(accounts_.get_account_count());
+  trading_commands_.restore_state(context.genesis);
+  update_trade_day();
   deferred_buffer_.reserve(UINT16_MAX);  // The largest datagram.
 }
 
@@ -106,6 +112,7 @@ void Engine::set_rule_version(RuleVersion version) {
   }
   rule_version_ = version;
   responses_.set_rule_version(version);
+  update_trade_day();
 }
 
 void Engine::prefetch_messages(std::span<const Bytes> commands) {
@@ -133,9 +140,17 @@ void Engine::on_view_started(const ViewGap& gap) {
   }
 }
 
+void Engine::on_timer(EntryTime time) {
+  command_time_ = time;
+  feed_.set_time(time.wall);
+  auctioneer_.run_due_work();
+  resume_command();
+}
+
 void Engine::on_peer_silent(NodeId peer) {
   if (peer.role == Role::kGateway) {
-    feed_.set_time(channels_.get_entry_time());
+    command_time_.wall = channels_.get_entry_time();
+    feed_.set_time(command_time_.wall);
     fences_.cancel_on_disconnect(GatewayId{peer.index});
     resume_command();
   }
@@ -159,6 +174,11 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kFeed, feed_);
   save_optional_section(checkpoint, SectionTag::kInstrumentControls,
                         stamps_.get_instrument_controls());
+  save_optional_section(checkpoint, SectionTag::kLastPrices, last_trades_);
+  save_optional_section(checkpoint, SectionTag::kTradingPhases, statuses_);
+  if (!book_.is_empty() || !auctioneer_.is_empty()) {
+    save_section(checkpoint, SectionTag::kAuctionBook, book_, crosses_, auctioneer_);
+  }
 }
 
 void Engine::load_state(Bytes& checkpoint) {
@@ -174,15 +194,32 @@ void Engine::load_state(Bytes& checkpoint) {
   std::ignore = try_load_section(checkpoint, SectionTag::kFeed, feed_);
   load_optional_section(checkpoint, SectionTag::kInstrumentControls,
                         stamps_.get_instrument_controls());
+  load_optional_section(checkpoint, SectionTag::kLastPrices, last_trades_);
+  if (!try_load_section(checkpoint, SectionTag::kTradingPhases, statuses_)) {
+    statuses_.clear();
+  }
+  if (!try_load_section(checkpoint, SectionTag::kAuctionBook, book_, crosses_, auctioneer_)) {
+    book_.clear();
+    crosses_.clear();
+    auctioneer_.clear();
+  }
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
   }
   orders_.rebuild_indexes();
+  book_.rebuild_depths();
+  update_trade_day();
   if (feed_.is_recording()) {
     feed_.write_image(list_displayed_orders());
   }
   open_order_count_.set(orders_.get_order_count());
+}
+
+std::vector<const Order*> Engine::list_displayed_orders() const {
+  std::vector<const Order*> orders = orders_.list_orders();
+  std::erase_if(orders, [](const Order* order) { return order->flags.is_waiting(); });
+  return orders;
 }
 
 Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {
@@ -356,6 +393,11 @@ void Engine::on_message(GatewayId gateway_id, const FenceRequest& request) {
   fences_.apply_fence(gateway_id, account_index, request, command_time_.log);
 }
 
+inline bool Engine::is_plain(InstrumentId instrument_id, const auto& request) const {
+  return request.policy.is_plain() && get_minimum_quantity(request) == 0 &&
+         !market_.get_rules(instrument_id).is_conditional;
+}
+
 void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
                          const auto& request) {
   const Taker taker{.account = origin.account,
@@ -367,7 +409,7 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
                     .self_trade_prevention = request.self_trade_prevention,
                     .request_type = request.type,
                     .time = command_time_.wall};
-  if (request.policy.is_plain() && get_minimum_quantity(request) == 0) [[likely]] {
+  if (is_plain(order.instrument_id, request)) [[likely]] {
     return matcher_.match_order(taker);
   }
   conditional_matcher_.match_order(Taker{taker}, get_minimum_quantity(request));
@@ -391,6 +433,11 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
   if (const auto reason = market_.check_price(instrument_id, request.price, request.policy))
       [[unlikely]] {
     return reason;
+  }
+  if (!is_plain(instrument_id, request)) [[unlikely]] {
+    if (const auto reason = statuses_.check_order(instrument_id, request.price, request.policy)) {
+      return reason;
+    }
   }
   if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
     return RejectReason::kOverloaded;
@@ -452,7 +499,8 @@ void Engine::on_request(const Origin& origin,
 void Engine::replace_order(const Origin& origin, OrderIndex index, const auto& request) {
   Order& order = orders_.get_order(index);
   const Money available =
-      compute_notional(order.price, order.open_quantity) + request.additional_reserved;
+      compute_notional(book_.get_reserve_price(order, index), order.open_quantity) +
+      request.additional_reserved;
   const Quantity quantity = request.quantity - std::min(request.quantity, order.executed_quantity);
   const Money required = compute_notional(request.reserve_price, quantity);
   // P1: the gateway sized `additional_reserved` from a view that may predate fills and cancels.
@@ -460,8 +508,11 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const auto& r
     return responses_.write_refusal(origin.gateway_id, request, RejectReason::kReplaceNotAllowed);
   }
   origin.account.reserve_amount(is_buy(order.side), request.additional_reserved);
+  book_.on_reduction(order, index, 0);
   orders_.unlink_order(index);
-  feed_.replace_order(order, last_order_reference_ + 1);
+  if (!order.flags.is_waiting()) [[likely]] {
+    feed_.replace_order(order, last_order_reference_ + 1);
+  }
   order.open_quantity = quantity;
   order.flags = OrderFlags{request.policy, request.reports_chain && order.executed_quantity > 0};
   order.order_id = request.order_id;
@@ -477,10 +528,24 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const auto& r
   match_order(origin, order, index, request);
 }
 
+[[gnu::noinline]] bool Engine::prepare_reduction(const Origin& origin, OrderIndex index,
+                                                 const auto& request) {
+  if (crosses_.is_unsettled(index)) {
+    crosses_.settle_order(index);
+    steps_.add_action([this, origin, request] { on_request(origin, request); });
+    return false;
+  }
+  crosses_.on_reduction(index, std::min(request.quantity, orders_.read_order(index).open_quantity));
+  return true;
+}
+
 void Engine::on_request(const Origin& origin, const CancelRequest& request) {
   const OrderIndex index = orders_.get_ids().find_order(origin.account_index, request.order_id);
   if (index == kNoOrder || request.quantity >= orders_.read_order(index).open_quantity) {
     return responses_.write_refusal(origin.gateway_id, request);
+  }
+  if (!crosses_.is_empty() && !prepare_reduction(origin, index, request)) [[unlikely]] {
+    return;
   }
   matcher_.reduce_order(origin.account, index, request.quantity, request.reason);
   responses_.complete_request(request.type);
@@ -498,18 +563,20 @@ void Engine::on_request(const Origin& origin, const ModifyRequest& request) {
       (side == order.side && quantity == order.open_quantity)) {
     return responses_.write_refusal(origin.gateway_id, request);
   }
+  if (!crosses_.is_empty() && !prepare_reduction(origin, index, request)) [[unlikely]] {
+    return;
+  }
   if (std::exchange(order.side, side) != side) {
     canceler_.on_side_changed(order);
   }
-  responses_.write_change(
-      origin.account, order,
-      {.outcome = Outcome::kModified,
-       .code = static_cast<std::uint16_t>(side),
-       .quantity = quantity,
-       .released = compute_notional(order.price, order.open_quantity - quantity)});
+  responses_.write_change(origin.account, order,
+                          {.outcome = Outcome::kModified,
+                           .code = static_cast<std::uint16_t>(side),
+                           .quantity = quantity,
+                           .released = compute_notional(book_.get_reserve_price(order, index),
+                                                        order.open_quantity - quantity)});
   responses_.complete_request(request.type);
-  feed_.reduce_order(order, quantity);
-  orders_.reduce_order(order, index, quantity);
+  matcher_.set_open_quantity(order, index, quantity);
 }
 
 void Engine::on_request(const Origin& origin, const MassCancelRequest& request) {
@@ -532,18 +599,18 @@ void Engine::apply_event(const StreamEvent& event) {
   switch (event.type) {
     case EventType::kInstrumentChanged:
       if (const auto instrument = event.get_body<Instrument>(); instrument.tick_size != Price{}) {
-        set_instrument(instrument);
-        if (rule_version_ >= RuleVersion::kRelease040) {
-          feed_.list_instrument(instrument.id, instrument.symbol);
-          feed_.has_session() ? publish_trading_state(instrument.id) : start_feed_session();
-        }
-        canceler_.cancel_outside_band(instrument, rule_version_ >= RuleVersion::kRelease040
-                                                      ? CancelReason::kPriceBand
-                                                      : CancelReason::kReservePrice);
+        auctioneer_.finish_crosses({instrument.symbol, instrument.id});
+        steps_.add_action([this, instrument] { change_instrument(instrument); });
       }
       return;
     case EventType::kMarketChanged:
-      return set_market(event.get_body<MarketState>(), event.sequence);
+      auctioneer_.finish_crosses({});
+      return steps_.add_action(
+          [this, event] { set_market(event.get_body<MarketState>(), event.sequence); });
+    case EventType::kTradingAction:
+      return trading_commands_.apply_action(event.get_body<TradingAction>());
+    case EventType::kTradingRulesChanged:
+      return trading_commands_.change_rules(event.get_body<TradingRulesChange>());
     case EventType::kAccountKilled:
       return fences_.kill_account(get_account_index(event.account_id),
                                   event.get_body<EpochChange>().epoch);
@@ -579,9 +646,7 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kFirmAssigned:
     case EventType::kNextBalanceSet:
     case EventType::kCreditRetained:
-    case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
-    case EventType::kTradingRulesChanged:
       break;
   }
   KESTREL_ASSERT(false, "event {} has type {}, which has no EngineRouting", event.sequence,
@@ -621,6 +686,25 @@ void Engine::on_command(const EngineCommand& command) {
   }
 }
 
+void Engine::change_instrument(const Instrument& instrument) {
+  const std::vector<InstrumentRules>& instruments = market_.get_instruments();
+  const bool is_band_changed = to_underlying(instrument.id) < instruments.size() &&
+                               market_.get_rules(instrument.id).get_band() !=
+                                   PriceRange{instrument.lower_band, instrument.upper_band};
+  set_instrument(instrument);
+  if (rule_version_ < RuleVersion::kRelease040) {
+    return canceler_.cancel_outside_band(instrument, CancelReason::kReservePrice);
+  }
+  feed_.list_instrument(instrument.id, instrument.symbol);
+  auctioneer_.refresh_instrument(instrument.id);
+  if (!feed_.has_session()) {
+    start_feed_session();
+  }
+  if (is_band_changed) {
+    canceler_.cancel_outside_band(instrument, CancelReason::kPriceBand);
+  }
+}
+
 void Engine::set_instrument(const Instrument& instrument) {
   market_.set_instrument(instrument.id, {instrument.tick_size, instrument.lower_band,
                                          instrument.upper_band, instrument.is_halted});
@@ -630,6 +714,7 @@ void Engine::set_instrument(const Instrument& instrument) {
 void Engine::set_market(const MarketState& market, Sequence sequence) {
   const bool was_open = market_.is_open();
   market_.set_market(market);
+  update_trade_day();
   if (market.day_number != feed_.get_next_position().day_number) {
     start_feed_session();
   } else if (market_.is_open() != was_open) {
@@ -645,6 +730,7 @@ void Engine::set_market(const MarketState& market, Sequence sequence) {
 
 void Engine::start_day(Sequence sequence) {
   stamps_.on_market_open(sequence);
+  auctioneer_.start_day();
   steps_.add_step([this, index = AccountIndex{0}]() mutable {
     if (index == accounts_.get_account_count()) {
       return true;
@@ -658,6 +744,7 @@ void Engine::close_day() {
   canceler_.cancel_accounts([](AccountIndex) { return true; }, CancelReason::kExpired);
   steps_.add_action([this] {
     orders_.clear_slots();
+    auctioneer_.close_day();
     feed_.write_system_event(itch::SystemCode::kSystemClose);
   });
 }
@@ -675,7 +762,7 @@ void Engine::close_day() {
       }
     }
     for (std::size_t index = 0; index < instruments.size(); ++index) {
-      publish_trading_state(static_cast<InstrumentId>(index));
+      statuses_.publish_feed_state(static_cast<InstrumentId>(index));
     }
   }
   std::vector<const Order*> orders = list_displayed_orders();
@@ -687,10 +774,9 @@ void Engine::close_day() {
   }
 }
 
-void Engine::publish_trading_state(InstrumentId instrument_id) {
-  const bool is_halted = market_.get_instruments()[to_underlying(instrument_id)].is_halted;
-  feed_.set_trading_state(instrument_id,
-                          is_halted ? itch::TradingState::kHalted : itch::TradingState::kTrading);
+void Engine::update_trade_day() {
+  last_trades_.set_day_number(rule_version_ >= RuleVersion::kRelease040 ? market_.get_day_number()
+                                                                        : 0);
 }
 
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 #include "engine/conditional_matcher.h"
 #include "engine/fence_handler.h"
 #include "engine/stamp_table.h"
+#include "engine/trading_commands.h"
 #include "wire/sequencer_messages.h"
 #include "wire/stream_messages.h"
 
@@ -35,6 +36,7 @@ class Engine : public Service {
   [[nodiscard]] bool is_checkpoint_releasable() override { return checkpoint_condition_(); }
   void on_log_time_skipped(std::uint32_t milliseconds) override;
   void on_view_started(const ViewGap& gap) override;
+  void on_timer(EntryTime time) override;
   void on_peer_silent(NodeId peer) override;
   void on_channel_closed(NodeId peer) override;
 
@@ -53,9 +55,7 @@ class Engine : public Service {
     checkpoint_condition_ = std::move(condition);
   }
   /// Returns the orders that the feed shows, in no particular order. No command is unfinished.
-  [[nodiscard]] std::vector<const Order*> list_displayed_orders() const {
-    return orders_.list_orders();
-  }
+  [[nodiscard]] std::vector<const Order*> list_displayed_orders() const;
   /// Affects no result. See StepQueue.
   void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
 
@@ -102,6 +102,10 @@ class Engine : public Service {
   [[nodiscard]] std::optional<RejectReason> check_order(const Origin& origin,
                                                         InstrumentId instrument_id,
                                                         const auto& request);
+  [[nodiscard]] bool is_plain(InstrumentId instrument_id, const auto& request) const;
+  /// `request` is a Cancel or Modify of the order at `index`. Returns false if steps will first
+  /// settle the order in its cross, and then apply `request` again.
+  [[nodiscard]] bool prepare_reduction(const Origin& origin, OrderIndex index, const auto& request);
   void count_superseded_request(EngineAccount& account) const;
   [[nodiscard]] bool is_id_available(const Origin& origin, OrderId order_id) const;
 
@@ -110,13 +114,14 @@ class Engine : public Service {
   void apply_event(const StreamEvent& event);
   void apply_control(AccountId account_id, Sequence sequence);
   void report_usage(const StreamEvent& event);
+  void change_instrument(const Instrument& instrument);
   void set_instrument(const Instrument& instrument);
   void set_market(const MarketState& market, Sequence sequence);
   void start_day(Sequence sequence);
   void close_day();
   /// Starts the feed's session for the current day, if it is due and every symbol is known.
   void start_feed_session();
-  void publish_trading_state(InstrumentId instrument_id);
+  void update_trade_day();
 
   ChannelTable& channels_;
   StepQueue steps_;
@@ -125,6 +130,8 @@ class Engine : public Service {
   MarketTable market_;
   ResponseWriter responses_;
   FeedWriter feed_;
+  AuctionBook book_{orders_};
+  LastTrades last_trades_;
   Matcher matcher_;
   std::uint64_t last_order_reference_;
   EntryTime command_time_;
@@ -142,9 +149,14 @@ class Engine : public Service {
   std::function<bool()> checkpoint_condition_ = [] { return true; };
   ByteBuffer deferred_buffer_;
   Bytes deferred_messages_;  // What the unfinished command has yet to apply; in deferred_buffer_.
-  ConditionalMatcher conditional_matcher_{orders_, market_, matcher_, steps_};
-  MassCanceler canceler_{accounts_, orders_, matcher_, steps_};
-  FenceHandler fences_{accounts_, orders_, market_, canceler_, channels_, steps_};
+  CrossExecutor crosses_{orders_, book_, matcher_, steps_, command_time_};
+  StatusTable statuses_;
+  Auctioneer auctioneer_;
+  ConditionalMatcher conditional_matcher_{orders_,     market_,  statuses_,
+                                          auctioneer_, matcher_, steps_};
+  MassCanceler canceler_{accounts_, orders_, matcher_, crosses_, steps_};
+  FenceHandler fences_{accounts_, orders_, market_, matcher_, canceler_, channels_, steps_};
+  TradingCommands trading_commands_{statuses_, auctioneer_, canceler_, steps_};
 };
 
 }  // namespace kestrel

@@ -63,6 +63,7 @@ void FenceHandler::restate_orders(AccountIndex account_index) {
                                      .price = order.price,
                                      .order_reference = order.order_reference,
                                      .attributes = order.attributes});
+    matcher_.report_reservation(index);
     index = orders_.get_node(index).account_links.next;
     return false;
   });

@@ -9,10 +9,11 @@ namespace kestrel {
 class FenceHandler {
  public:
   FenceHandler(EngineAccountTable& accounts, const OrderStore& orders, const MarketTable& market,
-               MassCanceler& canceler, ChannelTable& channels, StepQueue& steps)
+               Matcher& matcher, MassCanceler& canceler, ChannelTable& channels, StepQueue& steps)
       : accounts_{accounts},
         orders_{orders},
         market_{market},
+        matcher_{matcher},
         canceler_{canceler},
         channels_{channels},
         steps_{steps} {}
@@ -32,6 +33,7 @@ class FenceHandler {
   EngineAccountTable& accounts_;
   const OrderStore& orders_;
   const MarketTable& market_;
+  Matcher& matcher_;
   MassCanceler& canceler_;
   ChannelTable& channels_;
   StepQueue& steps_;

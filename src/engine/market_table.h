@@ -17,7 +17,8 @@ struct InstrumentRules {
   Price lower_band{};
   Price upper_band{};
   Flag is_halted = false;
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_conditional = false;  // Its status or rules concern even a plain order. See StatusTable.
+  std::array<std::uint8_t, 2> padding{};
 
   [[nodiscard]] PriceRange get_band() const { return {lower_band, upper_band}; }
 };
@@ -38,6 +39,14 @@ class MarketTable {
     instruments_[index] = rules;
   }
 
+  void set_conditional(InstrumentId instrument_id, bool is_conditional) {
+    instruments_[to_underlying(instrument_id)].is_conditional = is_conditional;
+  }
+
+  /// The instrument has been set.
+  [[nodiscard]] const InstrumentRules& get_rules(InstrumentId instrument_id) const {
+    return instruments_[to_underlying(instrument_id)];
+  }
   [[nodiscard]] bool is_open() const { return phase_ == MarketPhase::kOpen; }
   [[nodiscard]] std::uint32_t get_day_number() const { return day_number_; }
   /// Indexed by InstrumentId.

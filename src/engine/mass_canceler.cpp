@@ -16,6 +16,17 @@ bool is_selected(const Order& order, MassCanceler::Filter filter) {
 }  // namespace
 
 void MassCanceler::cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason) {
+  if (filter.instrument_id == kNoInstrument ? crosses_.is_empty()
+                                            : !crosses_.has_cross(filter.instrument_id)) {
+    return cancel_settled_orders(account_index, filter, reason);
+  }
+  crosses_.settle_account(account_index,
+                          [filter](const Order& order) { return is_selected(order, filter); });
+  steps_.add_action([=, this] { cancel_settled_orders(account_index, filter, reason); });
+}
+
+void MassCanceler::cancel_settled_orders(AccountIndex account_index, Filter filter,
+                                         CancelReason reason) {
   const AccountOrders& account_orders = orders_.get_account_orders(account_index);
   if ((filter.instrument_id == kNoInstrument && filter.side == Side{}) ||
       account_orders.count < kMinSummarizedOrderCount) {
@@ -45,20 +56,34 @@ void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected
 }
 
 void MassCanceler::cancel_outside_band(const Instrument& instrument, CancelReason reason) {
-  for (const bool is_bid : {true, false}) {
-    steps_.add_step([this, instrument, is_bid, reason] {
-      const OrderIndex index =
-          orders_.get_levels().find_best_order(PriceLevels::get_book_index(instrument.id, is_bid));
-      const Price price = orders_.read_order(index).price;
-      const bool is_outside =
-          is_bid ? price > instrument.upper_band : price < instrument.lower_band;
-      if (index == kNoOrder || !is_outside) {
-        return true;
+  const auto is_outside = [instrument](const Order& order) {
+    return order.flags.get_policy().is_market() ||
+           (is_buy(order.side) ? order.price > instrument.upper_band
+                               : order.price < instrument.lower_band);
+  };
+  cancel_best_orders(instrument.id, is_outside, reason);
+}
+
+void MassCanceler::cancel_instrument(InstrumentId instrument_id, CancelReason reason) {
+  cancel_best_orders(instrument_id, [](const Order&) { return true; }, reason);
+}
+
+void MassCanceler::cancel_best_orders(InstrumentId instrument_id,
+                                      std::function<bool(const Order&)> is_selected,
+                                      CancelReason reason) {
+  steps_.add_step([=, this, is_selected = std::move(is_selected)] {
+    for (const BookLane lane : kBookLanes) {
+      for (const bool is_bid : {true, false}) {
+        const OrderIndex index = orders_.get_levels().find_best_order(
+            PriceLevels::get_book_index(instrument_id, is_bid, lane));
+        if (index != kNoOrder && is_selected(orders_.read_order(index))) {
+          cancel_order(index, reason);
+          return false;
+        }
       }
-      cancel_order(index, reason);
-      return false;
-    });
-  }
+    }
+    return true;
+  });
 }
 
 void MassCanceler::on_side_changed(const Order& order) {
@@ -112,7 +137,8 @@ void MassCanceler::cancel_from_order(OrderIndex first_index, Filter filter, Canc
 }
 
 void MassCanceler::cancel_order(OrderIndex index, CancelReason reason) {
-  matcher_.reduce_order(accounts_[orders_.read_order(index).account_index], index, 0, reason);
+  crosses_.on_reduction(index, 0);
+  matcher_.cancel_order(index, reason);
 }
 
 void MassCanceler::Summary::add_order(const Order& order) {

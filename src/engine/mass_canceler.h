@@ -6,7 +6,7 @@
 #include <map>
 #include <utility>
 
-#include "engine/matcher.h"
+#include "engine/cross_executor.h"
 
 namespace kestrel {
 
@@ -19,14 +19,18 @@ class MassCanceler {
     Side side{};
   };
 
-  MassCanceler(EngineAccountTable& accounts, OrderStore& orders, Matcher& matcher, StepQueue& steps)
-      : accounts_{accounts}, orders_{orders}, matcher_{matcher}, steps_{steps} {}
+  MassCanceler(EngineAccountTable& accounts, OrderStore& orders, Matcher& matcher,
+               CrossExecutor& crosses, StepQueue& steps)
+      : accounts_{accounts}, orders_{orders}, matcher_{matcher}, crosses_{crosses}, steps_{steps} {}
 
   void cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason);
   void cancel_accounts(std::function<bool(AccountIndex)> is_selected, CancelReason reason);
   /// Cancels the buys above the band and the sells below it. No other order can trade outside it,
-  /// because a taker's limit is within it.
+  /// because a taker's limit is within it. Also cancels the market orders, which were reserved for
+  /// the previous band. The instrument has no cross in progress.
   void cancel_outside_band(const Instrument& instrument, CancelReason reason);
+  /// The instrument has no cross in progress.
+  void cancel_instrument(InstrumentId instrument_id, CancelReason reason);
 
   void on_side_changed(const Order& order);
   /// Call when the order table is replaced.
@@ -45,6 +49,10 @@ class MassCanceler {
     std::uint64_t take_first_reference(Filter filter);
   };
 
+  void cancel_settled_orders(AccountIndex account_index, Filter filter, CancelReason reason);
+  /// Cancels the best order of each of the instrument's books, as long as it `is_selected`.
+  void cancel_best_orders(InstrumentId instrument_id, std::function<bool(const Order&)> is_selected,
+                          CancelReason reason);
   void extend_summary(AccountIndex account_index, Summary& summary);
   void cancel_from_reference(AccountIndex account_index, std::uint64_t reference, Filter filter,
                              CancelReason reason);
@@ -54,6 +62,7 @@ class MassCanceler {
   EngineAccountTable& accounts_;
   OrderStore& orders_;
   Matcher& matcher_;
+  CrossExecutor& crosses_;
   StepQueue& steps_;
   std::map<AccountIndex, Summary> summaries_;
 };

@@ -7,10 +7,12 @@
 namespace kestrel {
 
 Matcher::Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
-                 ResponseWriter& responses, FeedWriter& feed, ChannelTable& channels,
-                 StepQueue& steps)
+                 AuctionBook& book, LastTrades& last_trades, ResponseWriter& responses,
+                 FeedWriter& feed, ChannelTable& channels, StepQueue& steps)
     : accounts_{accounts},
       orders_{orders},
+      book_{book},
+      last_trades_{last_trades},
       responses_{responses},
       feed_{feed},
       channels_{channels},
@@ -75,31 +77,96 @@ void Matcher::finish_order(const Taker& taker, std::optional<CancelReason> cance
   responses_.complete_request(taker.request_type);
 }
 
+void Matcher::hide_order(const Taker& taker) {
+  book_.add_order(taker.order, taker.index, taker.reserve_price);
+  report_reservation(taker.index);
+  responses_.complete_request(taker.request_type);
+}
+
+void Matcher::report_reservation(OrderIndex index) {
+  const Order& order = orders_.read_order(index);
+  if (const Price reserve_price = book_.get_reserve_price(order, index);
+      reserve_price > order.price) {
+    responses_.write_change(
+        accounts_[order.account_index], order,
+        {.outcome = Outcome::kReserved, .operand = to_underlying(reserve_price)});
+  }
+}
+
+void Matcher::display_order(OrderIndex index) {
+  Order& order = orders_.get_order(index);
+  if (const Price reserve_price = book_.get_reserve_price(order, index);
+      reserve_price > order.price) {
+    responses_.write_change(
+        accounts_[order.account_index], order,
+        {.outcome = Outcome::kReserved,
+         .operand = to_underlying(order.price),
+         .released = compute_surplus(reserve_price, order.price, order.open_quantity)});
+  }
+  book_.display_order(order, index);
+  feed_.add_order(order);
+}
+
+void Matcher::execute_cross(OrderIndex sell_index, OrderIndex buy_index, const MatchTerms& terms) {
+  const Order& sell = orders_.read_order(sell_index);
+  const Order& buy = orders_.read_order(buy_index);
+  write_trade(accounts_.read_account(sell.account_index), sell,
+              accounts_.read_account(buy.account_index), buy, terms);
+  for (const OrderIndex index : {sell_index, buy_index}) {
+    Order& order = orders_.get_order(index);
+    book_.on_reduction(order, index, order.open_quantity - terms.quantity);
+    record_execution(accounts_[order.account_index], order, book_.get_reserve_price(order, index),
+                     terms.quantity, terms.price,
+                     select_liquidity(terms.cross, index == sell_index));
+    if (!order.flags.is_waiting()) {
+      feed_.write_message(order.instrument_id,
+                          itch::OrderExecutedWithPrice{.order_reference = order.order_reference,
+                                                       .quantity = terms.quantity,
+                                                       .match_number = last_match_number_,
+                                                       .price = to_underlying(terms.price)});
+    }
+    if (order.open_quantity == 0) {
+      orders_.erase_order(order, index);
+    }
+  }
+}
+
 void Matcher::execute_match(Order& maker, const Taker& taker) {
   EngineAccount& maker_account = accounts_[maker.account_index];
   const Quantity quantity = std::min(maker.open_quantity, taker.order.open_quantity);
   const Price price = maker.price;
-  MessageQueue& trades = *channels_.prepare_queue(make_sequencer_node());  // A group's is open.
-  const auto make_party = [&](const EngineAccount& account, const Order& order) {
-    return TradeParty{
-        account.account_id, order.order_id,
-        order.flags.reports_chain() ? Price{order.executed_quantity + quantity} : price};
-  };
-  new (trades.allocate_message<Trade>()) Trade{.maker_side = maker.side,
-                                               .taker_side = taker.order.side,
-                                               .has_maker_chain = maker.flags.reports_chain(),
-                                               .has_taker_chain = taker.order.flags.reports_chain(),
-                                               .instrument_id = maker.instrument_id,
-                                               .match_number = MatchNumber{++last_match_number_},
-                                               .time = taker.time,
-                                               .quantity = quantity,
-                                               .price = price,
-                                               .maker = make_party(maker_account, maker),
-                                               .taker = make_party(taker.account, taker.order)};
+  write_trade(maker_account, maker, taker.account, taker.order,
+              {quantity, price, CrossType::kNone, taker.time});
   record_execution(maker_account, maker, price, quantity, price, Liquidity::kAdded);
   record_execution(taker.account, taker.order, taker.reserve_price, quantity, price,
                    Liquidity::kRemoved);
   feed_.execute_order(maker, quantity, MatchNumber{last_match_number_});
+}
+
+[[gnu::always_inline]] inline void Matcher::write_trade(const EngineAccount& maker_account,
+                                                        const Order& maker,
+                                                        const EngineAccount& taker_account,
+                                                        const Order& taker,
+                                                        const MatchTerms& terms) {
+  MessageQueue& trades = *channels_.prepare_queue(make_sequencer_node());  // A group's is open.
+  const auto make_party = [&](const EngineAccount& account, const Order& order) {
+    return TradeParty{account.account_id, order.order_id,
+                      order.flags.reports_chain() ? Price{order.executed_quantity + terms.quantity}
+                                                  : terms.price};
+  };
+  new (trades.allocate_message<Trade>()) Trade{.maker_side = maker.side,
+                                               .taker_side = taker.side,
+                                               .has_maker_chain = maker.flags.reports_chain(),
+                                               .has_taker_chain = taker.flags.reports_chain(),
+                                               .cross = terms.cross,
+                                               .instrument_id = maker.instrument_id,
+                                               .match_number = MatchNumber{++last_match_number_},
+                                               .time = terms.time,
+                                               .quantity = terms.quantity,
+                                               .price = terms.price,
+                                               .maker = make_party(maker_account, maker),
+                                               .taker = make_party(taker_account, taker)};
+  last_trades_.record_trade(maker.instrument_id, terms.price);
   match_count_.add();
 }
 

@@ -3,7 +3,9 @@
 #include <optional>
 
 #include "engine/account_table.h"
+#include "engine/auction_book.h"
 #include "engine/feed_writer.h"
+#include "engine/last_trades.h"
 #include "engine/order_store.h"
 #include "engine/response_writer.h"
 #include "engine/step_queue.h"
@@ -23,11 +25,19 @@ struct Taker {
   WallTime time;
 };
 
+struct MatchTerms {
+  Quantity quantity = 0;
+  Price price{};
+  CrossType cross{};
+  WallTime time;
+};
+
 /// Price-time matching and cancellation, with the responses and trades that they cause.
 class Matcher {
  public:
   Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
-          ResponseWriter& responses, FeedWriter& feed, ChannelTable& channels, StepQueue& steps);
+          AuctionBook& book, LastTrades& last_trades, ResponseWriter& responses, FeedWriter& feed,
+          ChannelTable& channels, StepQueue& steps);
 
   /// Executes the order, rests or cancels its remainder, and completes its request. A sweep that
   /// exceeds the slice continues as a step.
@@ -57,10 +67,30 @@ class Matcher {
   void reduce_order(EngineAccount& account, OrderIndex index, Quantity remaining_quantity,
                     CancelReason reason) {
     Order& order = orders_.get_order(index);
-    write_canceled(account, order, order.open_quantity - remaining_quantity, order.price, reason);
-    feed_.reduce_order(order, remaining_quantity);
+    write_canceled(account, order, order.open_quantity - remaining_quantity,
+                   book_.get_reserve_price(order, index), reason);
+    set_open_quantity(order, index, remaining_quantity);
+  }
+  void cancel_order(OrderIndex index, CancelReason reason) {
+    reduce_order(accounts_[orders_.read_order(index).account_index], index, 0, reason);
+  }
+  /// Lowers it in the books and on the feed. The caller releases the difference.
+  void set_open_quantity(Order& order, OrderIndex index, Quantity remaining_quantity) {
+    book_.on_reduction(order, index, remaining_quantity);
+    if (!order.flags.is_waiting()) [[likely]] {
+      feed_.reduce_order(order, remaining_quantity);
+    }
     orders_.reduce_order(order, index, remaining_quantity);
   }
+
+  /// Makes the remainder wait for an auction with its whole reservation, and completes the request.
+  void hide_order(const Taker& taker);
+  /// Displays a waiting order, and releases what it has reserved above its limit.
+  void display_order(OrderIndex index);
+  /// Executes two resting orders in an auction. Both have reserved at least `terms.price`.
+  void execute_cross(OrderIndex sell_index, OrderIndex buy_index, const MatchTerms& terms);
+  /// Tells the owner what a waiting order reserves, if that exceeds its limit.
+  void report_reservation(OrderIndex index);
 
   [[nodiscard]] MatchNumber get_last_match_number() const {
     return MatchNumber{last_match_number_};
@@ -85,6 +115,8 @@ class Matcher {
   /// Meets the best maker, which exists. Returns true once it has completed the request.
   bool advance_sweep(const Taker& taker);
   void execute_match(Order& maker, const Taker& taker);
+  void write_trade(const EngineAccount& maker_account, const Order& maker,
+                   const EngineAccount& taker_account, const Order& taker, const MatchTerms& terms);
   void record_execution(EngineAccount& account, Order& order, Price reserve_price,
                         Quantity quantity, Price price, Liquidity liquidity);
 
@@ -104,6 +136,8 @@ class Matcher {
 
   EngineAccountTable& accounts_;
   OrderStore& orders_;
+  AuctionBook& book_;
+  LastTrades& last_trades_;
   ResponseWriter& responses_;
   FeedWriter& feed_;
   ChannelTable& channels_;

@@ -65,7 +65,7 @@ void OrderStore::rebuild_indexes() {
         order.account_index < account_orders_.size() && levels_.has_instrument(order.instrument_id),
         "order {} has account index {} and instrument {}", order_reference, order.account_index,
         order.instrument_id);
-    link_order(order, index, make_key(order));
+    link_order(order, index, make_lane_key(order));
   }
 }
 

@@ -21,14 +21,29 @@ class OrderFlags {
   /// It has inherited executions; see TradeReport::chain_quantity.
   [[nodiscard]] bool reports_chain() const { return (bits_ & 1) != 0; }
   [[nodiscard]] ExecutionPolicy get_policy() const {
-    return ExecutionPolicy::from_bits(bits_ >> 1);
+    return ExecutionPolicy::from_bits((bits_ & ~kWaiting) >> 1);
+  }
+
+  /// A waiting order rests for an auction. It is hidden, and the AuctionBook has its reserve price.
+  [[nodiscard]] bool is_waiting() const { return (bits_ & kWaiting) != 0; }
+  void set_waiting(bool is_waiting) { bits_ = is_waiting ? bits_ | kWaiting : bits_ & ~kWaiting; }
+  [[nodiscard]] BookLane get_lane() const {
+    if (!is_waiting()) {
+      return BookLane::kDisplayed;
+    }
+    if (get_policy().get_cross() == CrossType::kClosing) {
+      return BookLane::kOnClose;
+    }
+    return get_policy().can_rest() ? BookLane::kHidden : BookLane::kAuctionOnly;
   }
 
  private:
+  static constexpr std::uint8_t kWaiting = 1 << 3;  // The top bit of the policy's lifetime.
+
   std::uint8_t bits_ = 0;
 };
 
-/// A resting order reserves `price` * `open_quantity`.
+/// A displayed order reserves `price` * `open_quantity`.
 struct Order {
   AccountIndex account_index = 0;
   OrderId order_id{};
@@ -105,6 +120,12 @@ class OrderStore {
     --order_count_;
   }
 
+  /// Puts a resting order behind the others at `key`.
+  void move_order(OrderIndex index, PriceLevels::Key key) {
+    levels_.erase_order(nodes_[index]);
+    levels_.insert_order(nodes_[index], index, key);
+  }
+
   void erase_order(Order& order, OrderIndex index) {
     unlink_order(index);
     free_slot(order, index);
@@ -130,6 +151,13 @@ class OrderStore {
 
   [[nodiscard]] PriceLevels::Key make_key(const Order& order) const {
     return levels_.make_key(order.instrument_id, is_buy(order.side), order.price);
+  }
+
+  /// As make_key, but in the order's own lane, where a market order has the best rank.
+  [[nodiscard]] PriceLevels::Key make_lane_key(const Order& order) const {
+    return {PriceLevels::get_book_index(order.instrument_id, is_buy(order.side),
+                                        order.flags.get_lane()),
+            order.flags.get_policy().is_market() ? 0 : make_key(order).rank};
   }
 
   void prefetch_account(AccountIndex account_index) const {
@@ -160,6 +188,7 @@ class OrderStore {
 
   /// Returns the orders that have an open quantity, in no particular order.
   [[nodiscard]] std::vector<const Order*> list_orders() const;
+  [[nodiscard]] std::size_t get_slot_count() const { return orders_.size(); }
   [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
 
   [[nodiscard]] std::size_t estimate_state_size() const { return orders_.size() * sizeof(Order); }

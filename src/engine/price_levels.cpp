@@ -14,7 +14,7 @@ void PriceLevels::clear() {
 
 void PriceLevels::add_instrument(InstrumentId instrument_id, Price tick_size) {
   const std::size_t book_index = get_book_index(instrument_id, false);
-  books_.resize(std::max(books_.size(), book_index + 2));
+  books_.resize(std::max(books_.size(), book_index + 2 * kBookLanes.size()));
   books_[book_index].tick_size = to_underlying(tick_size);
   books_[book_index + 1].tick_size = to_underlying(tick_size);
 }

@@ -13,6 +13,17 @@
 
 namespace kestrel {
 
+/// Each instrument has a book of each kind.
+enum class BookLane : std::uint8_t {
+  kDisplayed,
+  kHidden,       // Entered in a call. A remainder is displayed after the auction.
+  kAuctionOnly,  // Entered in a call. A remainder is canceled.
+  kOnClose,      // As kAuctionOnly, but entered at any time, and only for the closing auction.
+};
+
+inline constexpr std::array kBookLanes{BookLane::kDisplayed, BookLane::kHidden,
+                                       BookLane::kAuctionOnly, BookLane::kOnClose};
+
 /// Orders the resting orders of every book by price and time. The levels of 64 consecutive ticks
 /// form a page with a bitmap, so finding a level or the best price needs no search. Only adding or
 /// removing a page, or using one that its book has not cached, searches a tree.
@@ -34,8 +45,9 @@ class PriceLevels {
   /// Adds the instrument if it is new. `tick_size` is positive, and never changes.
   void add_instrument(InstrumentId instrument_id, Price tick_size);
 
-  [[nodiscard]] static std::uint32_t get_book_index(InstrumentId instrument_id, bool is_bid) {
-    return 2 * to_underlying(instrument_id) + is_bid;
+  [[nodiscard]] static std::uint32_t get_book_index(InstrumentId instrument_id, bool is_bid,
+                                                    BookLane lane = BookLane::kDisplayed) {
+    return 2 * (kBookLanes.size() * to_underlying(instrument_id) + to_underlying(lane)) + is_bid;
   }
 
   /// The instrument has been added, and `price` is a multiple of its tick size.

@@ -54,6 +54,10 @@ struct OrderTerms {
   bool operator==(const OrderTerms&) const = default;
 
   [[nodiscard]] bool is_market() const { return ouch::is_market_price(to_underlying(price)); }
+  [[nodiscard]] bool is_auction_only() const {
+    return time_in_force == OrderDuration::kAtTheOpening ||
+           time_in_force == OrderDuration::kAtTheClose;
+  }
   [[nodiscard]] bool is_post_only() const { return echoed_fields.contains(Tag::kExecInst); }
   [[nodiscard]] std::optional<WallTime> get_request_time() const {
     return request_time == WallTime{} ? std::nullopt : std::optional{request_time};

@@ -120,6 +120,12 @@ bool OrderTracker::process_event(const ouch::SystemEvent& report) {
   return true;
 }
 
+bool OrderTracker::process_event(const ouch::TradingStatus& report) {
+  send_report(make_security_status(report),
+              find_latest_time(report.timestamp, now_ + kMaxGatewayClockSkew));
+  return true;
+}
+
 bool OrderTracker::process_event(const DayNumber& day) {
   store_.set_trading_day(day.trading_day, std::nullopt,
                          {.generation = store_.get_generation(), .start_time = day.start.time});

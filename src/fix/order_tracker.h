@@ -87,6 +87,9 @@ class OrderTracker final : public ClientListener {
   void on_rejected(const ouch::Rejected& report) override { receive_report(report); }
   void on_executed(const ouch::Executed& report) override;
   void on_system_event(const ouch::SystemEvent& report) override;
+  void on_trading_status(const ouch::TradingStatus& report) override {
+    events_.emplace_back(report);
+  }
   void on_account_ready(std::uint8_t account_index, RecoveryOutcome outcome) override;
   void on_connection_closed(std::size_t gateway_index, std::string_view cause) override;
 
@@ -133,9 +136,9 @@ class OrderTracker final : public ClientListener {
     DayStart start;
   };
 
-  using Event =
-      std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed, ouch::Rejected,
-                   ouch::SystemEvent, DayNumber, std::unique_ptr<Reconciliation>>;
+  using Event = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
+                             ouch::Rejected, ouch::SystemEvent, ouch::TradingStatus, DayNumber,
+                             std::unique_ptr<Reconciliation>>;
 
   struct Recovery {
     Reconciliation reconciliation;
@@ -148,6 +151,7 @@ class OrderTracker final : public ClientListener {
   bool process_event(const Report& report);
   bool process_event(const ouch::Executed& report);
   bool process_event(const ouch::SystemEvent& report);
+  bool process_event(const ouch::TradingStatus& report);
   bool process_event(const DayNumber& day);
   bool process_event(const std::unique_ptr<Reconciliation>& event);
   void process_execution(std::optional<Order> order, const ouch::Executed& report);

@@ -30,6 +30,26 @@ std::string format_average_price(const Order& order) {
   return fmt::format("{}.{:08}", average / kScale, average % kScale);
 }
 
+/// Returns the SecurityTradingStatus (326) and the Text.
+std::pair<const char*, const char*> describe_trading_status(const ouch::TradingStatus& status) {
+  switch (status.state) {
+    case ouch::TradingState::kHalted:
+      return {"2", "halted"};
+    case ouch::TradingState::kVolatilityCall:
+      return {"21", "volatility_call"};
+    case ouch::TradingState::kCall:
+      if (status.cross == 'C') {
+        return {"21", "closing_call"};
+      }
+      return {"21", status.cross == 'O' ? "opening_call" : "reopening_call"};
+    case ouch::TradingState::kClosed:
+      return {"18", "closed"};
+    case ouch::TradingState::kTrading:
+      break;
+  }
+  return {"3", "trading"};
+}
+
 }  // namespace
 
 void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message& destination) {
@@ -71,12 +91,27 @@ Message make_execution_report(const Order& order, ExecType type, Message fields)
 
 Message make_trade_report(const Order& order, const ouch::Executed& execution) {
   // Both sides of a match have the same number, and both may belong to this account.
-  return make_execution_report(
-      order, ExecType::kTrade,
-      {{Tag::kExecId, format_enum(execution.match_number) + format_enum(execution.liquidity)},
-       {Tag::kLastQty, std::to_string(execution.quantity)},
-       {Tag::kLastPx, format_price(static_cast<Price>(execution.price))},
-       {Tag::kLastLiquidityInd, execution.liquidity == Liquidity::kAdded ? "1" : "2"}});
+  Message fields{{Tag::kExecId, format_enum(execution.match_number) +
+                                    format_enum(execution.get_sided_liquidity())},
+                 {Tag::kLastQty, std::to_string(execution.quantity)},
+                 {Tag::kLastPx, format_price(static_cast<Price>(execution.price))}};
+  if (!is_auction_report(execution.liquidity)) {  // FIX 4.4 has no value for an auction.
+    fields.emplace(Tag::kLastLiquidityInd, execution.liquidity == Liquidity::kAdded ? "1" : "2");
+  }
+  return make_execution_report(order, ExecType::kTrade, std::move(fields));
+}
+
+Message make_security_status(const ouch::TradingStatus& status) {
+  const auto [code, text] = describe_trading_status(status);
+  Message message{{Tag::kMsgType, message_type::kSecurityStatus},
+                  {Tag::kSymbol, std::string{trim_text(status.symbol)}},
+                  {Tag::kUnsolicitedIndicator, "Y"},
+                  {Tag::kSecurityTradingStatus, code},
+                  {Tag::kText, text}};
+  if (status.state == ouch::TradingState::kClosed && status.auction_price != 0) {
+    message.emplace(Tag::kLastPx, format_price(static_cast<Price>(status.auction_price)));
+  }
+  return message;
 }
 
 Message make_restatement(const Order& order, const std::string& text) {

@@ -50,6 +50,7 @@ void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message
 /// Describes `order`. An entry of `fields` overrides the field with the same tag.
 [[nodiscard]] Message make_execution_report(const Order& order, ExecType type, Message fields = {});
 [[nodiscard]] Message make_trade_report(const Order& order, const ouch::Executed& execution);
+[[nodiscard]] Message make_security_status(const ouch::TradingStatus& status);
 [[nodiscard]] Message make_restatement(const Order& order, const std::string& text);
 [[nodiscard]] Message make_order_reject(const Order& order, const OrderRejection& rejection);
 /// Answers a request that has no stored order.

@@ -271,6 +271,11 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
                           fmt::format("the order has OrderCapacity (528) {}", order.capacity));
   }
   OrderTerms terms = make_request_terms(request, *entry);
+  if ((terms.is_auction_only() || order.terms.is_auction_only()) &&
+      terms.time_in_force != order.terms.time_in_force) {
+    return make_rejection(CancelRejectCode::kOther,
+                          "TimeInForce (59) cannot change to or from 2 or 7");
+  }
   const bool is_reduction = terms.price == order.terms.price &&
                             terms.time_in_force == order.terms.time_in_force &&
                             terms.is_post_only() == order.terms.is_post_only() &&

@@ -190,9 +190,9 @@ ParseResult<> parse_amounts(const Message& request, ouch::EnterOrder& order) {
 /// The amounts of `order` are set.
 ParseResult<> parse_conditions(const Message& request, ouch::EnterOrder& order) {
   const std::string code = get_field(request, Tag::kTimeInForce, "0");
-  if (code != "0" && code != "3" && code != "4") {
-    return make_rejection(kUnsupportedCharacteristic, "TimeInForce (59) '{}' is not 0, 3 or 4",
-                          code);
+  if (code.size() != 1 || std::string_view{"02347"}.find(code) == std::string_view::npos) {
+    return make_rejection(kUnsupportedCharacteristic,
+                          "TimeInForce (59) '{}' is not 0, 2, 3, 4 or 7", code);
   }
   const OrderDuration duration{code.front()};
   if (duration == OrderDuration::kImmediateOrCancel || duration == OrderDuration::kFillOrKill) {
@@ -202,6 +202,8 @@ ParseResult<> parse_conditions(const Message& request, ouch::EnterOrder& order) 
   }
   if (duration == OrderDuration::kFillOrKill) {
     order.minimum_quantity = order.quantity;
+  } else if (duration == OrderDuration::kAtTheOpening || duration == OrderDuration::kAtTheClose) {
+    order.cross = duration == OrderDuration::kAtTheOpening ? 'O' : 'C';
   }
   if (const auto field = request.find(Tag::kExecInst); field != request.end()) {
     if (field->second != kParticipateDoNotInitiate || duration != OrderDuration::kDay ||

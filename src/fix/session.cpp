@@ -23,7 +23,8 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
                .run = context.runtime.draw_run(),
                .client_token = context.client_token ^ std::hash<std::string>{}(get_username()),
-               .max_output_delay = Duration::max()},
+               .max_output_delay = Duration::max(),
+               .reports_trading_status = true},
               *this,
               tracker_,
               this},

@@ -340,6 +340,8 @@ void Gateway::on_control_event(const StreamEvent& event) {
       sessions_.on_credential_changed(event);
     } else if (event.type == EventType::kPositionLimitSet) {
       on_position_limit_set(event.get_body<PositionLimit>());
+    } else {
+      sessions_.on_reference_event(event);
     }
     return;
   }

@@ -148,6 +148,7 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
       .firms = {risk.get_firms().begin(), risk.get_firms().end()},
       .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count),
       .reference_events = risk.list_genesis_events()};
+  data.get_trading_data().append_genesis_events(genesis.instruments, genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
   }

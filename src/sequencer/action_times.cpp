@@ -102,6 +102,13 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
   } else if (event.type == kInstrumentChanged) {
     add_setting(pack_name(event.get_body<Instrument>().symbol),
                 to_underlying(request.instrument_change));
+  } else if (event.type == kTradingAction) {
+    // An instrument's halts, resumptions, calls and uncrosses change one setting.
+    settings.push_back({.subject = pack_name(event.get_body<TradingScope>().symbol),
+                        .type = kInstrumentChanged,
+                        .field = to_underlying(InstrumentChange::kSetHalted)});
+  } else if (event.type == kTradingRulesChanged) {
+    add_setting(pack_name(event.get_body<TradingScope>().symbol), 0);
   } else if (event.type == kMarketChanged) {
     add_setting(0, 0);
   } else if (event.type == kNextBalanceSet) {

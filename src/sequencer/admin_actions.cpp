@@ -23,6 +23,10 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   if (event.type == kFirmChanged) {
     return commit_firm_change(request, event);
   }
+  if (event.type == kTradingAction) {
+    return commit_trading_action(request, event);
+  }
+  const std::uint8_t engine_count = state_.get_market().engine_count;
   if (event.type == kAccountKilled) {
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   } else if (event.type == kBalanceSet || event.type == kExposureModeSet) {
@@ -34,6 +38,8 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   publish_and_forward(request, event, is_forwarded ? select_engines(event) : 0);
   if (event.type == kMarketChanged) {
     market_sequence_ = event.sequence;
+    send_market_controls(select_engines(event) &
+                         ~(~EngineMask{0} >> (kMaxEngineCount - engine_count)));
   } else if (event.type == kAccountKilled) {
     on_kill_published(event);
   } else if (event.type == kCredentialChanged && !event.get_body<Credential>().is_enabled) {
@@ -75,6 +81,65 @@ void AdminActions::commit_firm_change(CompletedRequest& request, StreamEvent eve
   if (is_firm_kill) {
     kill_sequence_ = event.sequence;
   }
+}
+
+// An instrument is halted before its orders are canceled, and is in its call before its halt ends.
+void AdminActions::commit_trading_action(CompletedRequest& request, StreamEvent event) {
+  const auto action = event.get_body<TradingAction>();
+  const auto set_halted = [&](bool is_halted) {
+    const Instrument* const current =
+        state_.get_reference_data().find_instrument(action.scope.instrument_id);
+    if (current != nullptr && current->is_halted != is_halted) {
+      Instrument instrument = *current;
+      instrument.is_halted = is_halted;
+      commit_event(request, make_event(kInstrumentChanged, kNoAccount, instrument));
+    }
+  };
+  if (action.kind == TradingAction::Kind::kHalt) {
+    set_halted(true);
+  }
+  publish_and_forward(request, event, select_engines(event));
+  if (action.kind == TradingAction::Kind::kCall) {
+    set_halted(false);
+  }
+}
+
+// Without a sequence, the commands need no confirmation.
+void AdminActions::send_market_controls(EngineMask engines) {
+  const TradingData& data = state_.get_reference_data().get_trading_data();
+  if (data.is_market_halted()) {
+    commands_.repeat_event(
+        make_event(kTradingAction, kNoAccount, TradingAction{.kind = TradingAction::Kind::kHalt}),
+        engines);
+  }
+  if (const TradingRules rules = data.get_rule_table().get_own_rules(kNoInstrument);
+      rules != TradingRules{}) {
+    commands_.repeat_event(
+        make_event(kTradingRulesChanged, kNoAccount, TradingRulesChange{.rules = rules}), engines);
+  }
+}
+
+// The band changes at once, because nothing trades until the next day, and so that an operator can
+// override it before then.
+void AdminActions::on_status_report(const InstrumentStatus& status) {
+  const ReferenceData& data = state_.get_reference_data();
+  const bool is_close = status.phase == TradingPhase::kClosed &&
+                        status.auction_count !=
+                            data.get_trading_data().get_status(status.instrument_id).auction_count;
+  state_.publish_event(make_event(kInstrumentStatus, kNoAccount, status));
+  const std::uint16_t basis_points =
+      data.get_trading_data().get_rule_table().get_rules(status.instrument_id).closing_band_bps;
+  if (!is_close || basis_points == 0 || status.closing_price == Price{}) {
+    return;
+  }
+  Instrument instrument = *data.find_instrument(status.instrument_id);
+  const PriceRange band =
+      PriceRange::around(status.closing_price, basis_points).round_inward(instrument.tick_size);
+  instrument.lower_band = band.lower;
+  instrument.upper_band = band.upper;
+  instrument.highest_upper_band = std::max(instrument.highest_upper_band, band.upper);
+  CompletedRequest outcome;
+  commit_event(outcome, make_event(kInstrumentChanged, kNoAccount, instrument));
 }
 
 void AdminActions::assign_linked_accounts(const StreamEvent& event) {

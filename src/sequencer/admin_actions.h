@@ -41,6 +41,9 @@ class AdminActions {
     retained_credits_.on_usage_report(state_, static_cast<EngineId>(engine.index), report);
   }
 
+  /// Publishes the status and, after a closing auction, the next day's band.
+  void on_status_report(const InstrumentStatus& status);
+
   [[nodiscard]] bool are_kills_confirmed() const { return commands_.is_confirmed(kill_sequence_); }
 
   /// They have a checkpoint section of their own.
@@ -58,6 +61,9 @@ class AdminActions {
   };
 
   void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
+  void commit_trading_action(CompletedRequest& request, StreamEvent event);
+  /// Gives newly added engines the market's halt and rules.
+  void send_market_controls(EngineMask engines);
   void on_kill_published(const StreamEvent& event);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);
   void assign_linked_accounts(const StreamEvent& event);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sequencer/risk_validation.h"
+#include "sequencer/trading_validation.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel {
@@ -248,8 +249,10 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     case EventType::kFirmChanged:
       return complete_firm_change(event, state);
     case EventType::kTradingAction:
-    case EventType::kInstrumentStatus:
+      return complete_trading_action(event, state);
     case EventType::kTradingRulesChanged:
+      return complete_rules_change(event, state);
+    case EventType::kInstrumentStatus:
     case EventType::kCreditRetained:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:

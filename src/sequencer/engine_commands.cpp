@@ -32,6 +32,13 @@ void EngineCommands::send_firm_control(const FirmControl& control, EngineMask en
   });
 }
 
+void EngineCommands::repeat_event(const StreamEvent& event, EngineMask engines) {
+  visit_engines(engines, [&](int index) {
+    channels_.send_message(make_engine_node(static_cast<EngineId>(index)),
+                           EngineCommand{.event = event});
+  });
+}
+
 void EngineCommands::on_command_applied(NodeId engine, Sequence sequence) {
   applied_sequences_.at(engine.index) = sequence;
 }

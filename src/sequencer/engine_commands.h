@@ -19,6 +19,8 @@ class EngineCommands {
 
   /// `event` is published.
   void send_command(const StreamEvent& event, EngineMask engines);
+  /// `event` has no sequence, and repeats what the stream already has. It gets no confirmation.
+  void repeat_event(const StreamEvent& event, EngineMask engines);
   /// The command of `control.sequence` must follow.
   void send_firm_control(const FirmControl& control, EngineMask engines);
   /// Does not reply, so that the caller can first publish what the confirmation completes.

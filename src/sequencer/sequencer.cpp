@@ -172,7 +172,7 @@ void Sequencer::on_message(NodeId gateway, const WithdrawalDecision& decision) {
 }
 
 void Sequencer::on_message(NodeId /*engine*/, const StatusReport& report) {
-  state_.publish_event(make_event(EventType::kInstrumentStatus, kNoAccount, report.status));
+  admin_.on_status_report(report.status);
 }
 
 void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {

@@ -28,6 +28,12 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kNextBalanceSet:
     case EventType::kCreditRetained:
       return {event.type, {}, to_underlying(event.get_body<AccountAmount>().account_id)};
+    case EventType::kTradingAction:
+      return {event.type, {}, sets_market_halt(event.get_body<TradingAction>())};
+    case EventType::kInstrumentStatus:
+      return {event.type, {}, to_underlying(event.get_body<InstrumentStatus>().instrument_id)};
+    case EventType::kTradingRulesChanged:
+      return {event.type, {}, to_underlying(event.get_body<TradingScope>().instrument_id)};
     case EventType::kFirmChanged:
       return {event.type, {}, to_underlying(event.get_body<FirmChange>().firm.id)};
     case EventType::kTradeReport:
@@ -47,9 +53,6 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:
     case EventType::kMarketChanged:
-    case EventType::kTradingAction:
-    case EventType::kInstrumentStatus:
-    case EventType::kTradingRulesChanged:
       break;
   }
   return {event.type, {}, 0};
@@ -96,6 +99,8 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
     case EventType::kTradingRulesChanged:
+      trading_data_.apply_event(event);
+      break;
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:

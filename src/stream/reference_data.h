@@ -10,6 +10,7 @@
 
 #include "core/reference_data.h"
 #include "stream/risk_settings.h"
+#include "stream/trading_data.h"
 #include "wire/stream_event.h"
 
 namespace kestrel {
@@ -44,6 +45,7 @@ class ReferenceData {
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
   [[nodiscard]] const std::map<Username, Login>& get_logins() const { return logins_; }
   [[nodiscard]] const RiskSettings& get_risk_settings() const { return risk_settings_; }
+  [[nodiscard]] const TradingData& get_trading_data() const { return trading_data_; }
   /// Its `engine_count` is never 0.
   [[nodiscard]] MarketState get_market_state() const { return market_state_; }
 
@@ -56,6 +58,7 @@ class ReferenceData {
   boost::unordered_flat_map<std::uint64_t, InstrumentId> instrument_ids_;  // By symbol.
   std::map<Username, Login> logins_;
   MarketState market_state_;
+  TradingData trading_data_;
   RiskSettings risk_settings_;
 };
 

@@ -245,7 +245,43 @@ def change_requests(events, **fields):
         event["request"].update(fields)
 
 
+def change_market_requests(events, **fields):
+    for event in select_events(events, "market_request"):
+        event["request"].update(fields)
+
+
+def change_market_fills(events, **fields):
+    """Follow each row with a copy that has `fields`."""
+    for event in select_events(events, "market_trades"):
+        event["rows"] += [row | fields for row in event["rows"]]
+
+
+def relabel_resumptions(events, **fields):
+    """Make each action that starts continuous trading another one."""
+    for event in select_events(events, "market_action"):
+        if event["action"] in ("instrument/resume", "instrument/uncross"):
+            event.update(fields)
+
+
+def sweep_beyond_volatility_band(events):
+    relabel_resumptions(events, volatility_bps=1)
+    change_market_fills(events, price="1")
+
+
 MUTATIONS = {
+    "post_only_never_takes minimum_quantity_is_met immediate_order_never_rests":
+        lambda events: change_market_requests(events, is_post_only=True, minimum_quantity=7,
+                                              time_in_force="3"),
+    "auction_order_trades_only_in_its_auction":
+        lambda events: change_market_requests(events, cross="O"),
+    "fill_within_order_terms market_order_within_collar P1_auctions_stay_within_balance "
+    "auctions_leak_no_reservation auction_has_its_reported_price_and_quantity":
+        lambda events: change_market_fills(events, price="100000"),
+    "halted_or_closed_instrument_accepts_nothing":
+        lambda events: relabel_resumptions(events, action="instrument/halt"),
+    "call_matches_nothing": lambda events: relabel_resumptions(events, action="instrument/call"),
+    "halt_cancels_every_order": lambda events: change_market_fills(events, sequence=str(2**62)),
+    "sweep_within_volatility_band": sweep_beyond_volatility_band,
     "P1_ack_within_balance whole_balance_is_spendable": overspend_by_one_unit,
     "P1_answer_covers_exposure":
         lambda events: change_options(events, Tag.RESERVED, lambda value: value - 1),

@@ -568,3 +568,21 @@ def test_firm_shows_its_warning_and_can_be_killed(cluster, console):
     session.expect_report(Canceled, order_id=order_id)
     console.wait_for_text("#firms", r"ACME\s+killed")
     assert console.find_clipped_elements(400, 800) == []
+
+
+def test_market_is_halted_and_reopened_with_an_auction(cluster, console):
+    def select_button(container, verb):
+        return f"{container} button[data-action*='/{verb}']"
+
+    session = open_session(cluster)
+    session.enter_order(1)
+    console.browser.execute_script("location.hash = 'market'")
+    console.confirm_action(select_button("#market-control", "halt"), cancel_orders="true")
+    session.expect_report(Canceled, reason="H")
+    console.wait_for_text("#market-control", "Resume")
+    console.confirm_action(select_button("#market-control", "set-rules"), closing_band_bps="0")
+    console.confirm_action(select_button("#market-control", "call"), auction="closing")
+    console.wait_for_text("#instruments", "closing call")
+    console.confirm_action(select_button("#instruments", "uncross"))
+    console.wait_for_text("#instruments", r"closed at 100\.00")
+    assert RiskDesk(cluster).fetch_json("market status")["closing_band_bps"] == 0

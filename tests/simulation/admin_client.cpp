@@ -38,6 +38,9 @@ bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) 
 /// Ignores the instrument and the login, so it is exact only for kill switches and limits.
 bool may_share_setting(const StreamEvent& first, const StreamEvent& second) {
   const auto get_type = [](const StreamEvent& event) {
+    if (event.type == EventType::kTradingAction) {
+      return EventType::kInstrumentChanged;
+    }
     return event.type == EventType::kAccountReinstated ? EventType::kAccountKilled : event.type;
   };
   return first.account_id == second.account_id && get_type(first) == get_type(second);
@@ -345,6 +348,9 @@ void AdminClient::check_success(const Request& request, Sequence reply_sequence)
     part_sequence = part_sequence - 1;
   }
   const StreamEvent& expected = request.batch.front().event;
+  if (expected.type == kTradingAction && has_type(part_sequence, kInstrumentChanged)) {
+    part_sequence = part_sequence - 1;  // A call has ended the instrument's halt.
+  }
   const bool is_move =
       expected.type == kWithdrawal && expected.get_body<CreditMove>().has_recipient;
   part_sequence = part_sequence - request.batch.size() - (is_move ? 1 : 0);

@@ -40,6 +40,10 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
   for (const auto& [action, weight] : kWeights) {
     actions_.insert(actions_.end(), random_.draw_chance(0.5) ? weight : 0, action);
   }
+  if (scenario_.has_auctions) {
+    actions_.insert(actions_.end(), 12, &Administrator::change_phase);
+    actions_.insert(actions_.end(), 3, &Administrator::set_trading_rules);
+  }
 }
 
 void Administrator::schedule_actions(Duration end_time) {
@@ -144,6 +148,63 @@ void Administrator::halt_instrument() {
   Instrument instrument = random_.draw_element(truth_.instruments);
   instrument.is_halted = true;
   client_.submit_instrument(InstrumentChange::kSetHalted, instrument);
+}
+
+TradingScope Administrator::draw_scope() {
+  return {.symbol = random_.draw_chance(0.5) ? Symbol{}
+                                             : random_.draw_element(truth_.instruments).symbol};
+}
+
+void Administrator::change_phase() {
+  using enum TradingAction::Kind;
+  TradingAction action{draw_scope(),
+                       random_.draw_value({kHalt, kCall, kCall, kCall, kUncross, kUncross})};
+  if (action.kind == kHalt) {
+    action.cancels_orders = random_.draw_chance(0.5);
+  } else if (action.kind == kCall) {
+    action.cross = static_cast<CrossType>(random_.draw_below(4));
+    action.duration_ms = random_.draw_value({0U, 20U, 200U});
+  }
+  client_.submit_event(kTradingAction, kNoAccount, action);
+}
+
+void Administrator::set_trading_rules() {
+  const TradingRules rules{.volatility_call_ms = random_.draw_value({10U, 100U}),
+                           .market_collar_bps = random_.draw_value<std::uint16_t>({0, 1500}),
+                           .volatility_bps = random_.draw_value<std::uint16_t>({500, 1000}),
+                           .closing_band_bps = random_.draw_value<std::uint16_t>({0, 3000})};
+  client_.submit_event(kTradingRulesChanged, kNoAccount, TradingRulesChange{draw_scope(), rules});
+}
+
+void Administrator::add_trading_lifting_requests(std::vector<AdminRequest>& requests) const {
+  using enum TradingAction::Kind;
+  const auto add_request = [&](EventType type, const auto& body) {
+    requests.push_back({.instrument_change = InstrumentChange::kSetBands,
+                        .event = make_event(type, kNoAccount, body)});
+  };
+  const auto reset_rules = [&](const TradingScope& scope) {
+    if (truth_.trading.get_rule_table().get_own_rules(scope.instrument_id) != TradingRules{}) {
+      add_request(kTradingRulesChanged, TradingRulesChange{.scope = scope, .is_reset = true});
+    }
+  };
+  if (truth_.trading.is_market_halted()) {
+    add_request(kTradingAction, TradingAction{.kind = kResume});
+  }
+  reset_rules({});
+  for (const Instrument& instrument : truth_.instruments) {
+    reset_rules({instrument.symbol, instrument.id});
+    const TradingPhase phase = truth_.trading.get_status(instrument.id).phase;
+    if (phase == TradingPhase::kClosed && truth_.market_phase == MarketPhase::kOpen) {
+      add_request(kTradingAction, TradingAction{{instrument.symbol}, kCall});
+    } else if (phase != TradingPhase::kContinuous) {
+      add_request(kTradingAction, TradingAction{{instrument.symbol}, kUncross});
+    }
+    if (instrument.lower_band > Price{kMidPrice} || instrument.upper_band < Price{kMidPrice}) {
+      add_request(kInstrumentChanged, Instrument{.symbol = instrument.symbol,
+                                                 .lower_band = Price{kMidPrice - 8 * kTickSize},
+                                                 .upper_band = Price{kMidPrice + 8 * kTickSize}});
+    }
+  }
 }
 
 /// The bands always include kMidPrice.
@@ -341,6 +402,7 @@ std::vector<AdminRequest> Administrator::list_lifting_requests() const {
     }
   }
   add_risk_lifting_requests(requests);
+  add_trading_lifting_requests(requests);
   if (truth_.market_phase != MarketPhase::kOpen) {
     add_request(kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kOpen});
   }

@@ -33,6 +33,10 @@ class Administrator {
   void kill_account();
   void cancel_orders();
   void halt_instrument();
+  void change_phase();
+  void set_trading_rules();
+  TradingScope draw_scope();
+  void add_trading_lifting_requests(std::vector<AdminRequest>& requests) const;
   void change_bands();
   void add_instrument();
   void add_account();

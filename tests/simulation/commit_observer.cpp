@@ -113,6 +113,8 @@ void CommitObserver::apply_engine_command(EngineId engine_id, Command command, E
     open_peers.insert(peer);
   } else if (type == CommandType::kPeerSilent) {
     engine.on_peer_silent(peer);
+  } else if (type == CommandType::kTimer) {
+    engine.run_due_auctions();
   } else if (type == CommandType::kMessages) {
     history_.get_router().on_engine_messages(engine_id, peer, command.body, time.log);
     while (!command.body.empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -47,8 +48,8 @@ class CommitObserver {
   const Checks& checks_;
   history::Checker& history_;
   StreamModel stream_;
-  std::vector<ModelEngine> engines_;
-  std::vector<Group> groups_;  // The engines, then the sequencer.
+  std::deque<ModelEngine> engines_;  // An element refers to its own members.
+  std::vector<Group> groups_;        // The engines, then the sequencer.
 };
 
 }  // namespace kestrel::simulation

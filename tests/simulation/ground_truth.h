@@ -12,6 +12,7 @@
 #include "simulation/control_checker.h"
 #include "simulation/environment.h"
 #include "simulation/login_checker.h"
+#include "stream/trading_data.h"
 #include "wire/admin_messages.h"
 #include "wire/execution_policy.h"
 #include "wire/stream_event.h"
@@ -35,7 +36,10 @@ struct TrueOrder {
   Quantity chain_executed_quantity = 0;  // Includes the orders that it replaced.
   WallTime entry_time;
   Quantity executed_quantity = 0;
-  ExecutionPolicy policy;  // With a market order, `price` is only what it reserves.
+  ExecutionPolicy policy;       // With a market order, `price` is only what it reserves.
+  std::int64_t kept_price = 0;  // What it reserves while it awaits an auction; else 0.
+
+  [[nodiscard]] std::int64_t get_reserve_price() const { return std::max(price, kept_price); }
 };
 
 /// One side of a match.
@@ -156,6 +160,7 @@ struct GroundTruth {
   std::map<Username, Credential> credentials;
   std::map<Username, std::vector<AccountId>> login_accounts;
   MarketPhase market_phase = MarketPhase::kOpen;
+  TradingData trading;  // Only to select actions, and to compare with what clients are told.
   std::vector<StreamEvent> events;
   /// Leads `events` while only a replica that cannot journal them has applied the newest ones.
   Sequence committed_sequence{};

@@ -222,6 +222,9 @@ class LivenessCheck {
       return make_error("the client of account {} is not logged in",
                         views.front().get_account_id());
     }
+    if (const auto& symbols = client.get_untraded_symbols(); !symbols.empty()) {
+      return make_error("a client was not told that {} is trading", trim_text(*symbols.begin()));
+    }
     for (const ClientView& view : views) {
       KESTREL_RETURN_IF_ERROR(view.check_balance_exact(start_time));
       KESTREL_RETURN_IF_ERROR(view.check_converged());

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <algorithm>
 
+#include "support/naive_auction.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel::simulation {
@@ -121,7 +122,8 @@ bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id)
     return false;
   }
   const auto entry = instruments_.find(instrument_id);
-  if (!is_market_open_ || entry == instruments_.end() || entry->second.is_halted) {
+  if (!is_market_open_ || entry == instruments_.end() || entry->second.is_halted ||
+      !phases_.accepts_order(instrument_id, request.price, request.policy)) {
     return false;
   }
   return request.policy.is_market() ||
@@ -200,20 +202,30 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request, Quantity mi
   const std::int64_t reserve_price = to_underlying(request.reserve_price);
   check_controls(order, reserve_price);
   set_open_quantity(order, order.accepted_quantity);
-  if (reserve_price * order.open_quantity > original.price * original.open_quantity) {
+  if (reserve_price * order.open_quantity > original.get_reserve_price() * original.open_quantity) {
     truth_.check_increase(order, (reserve_price - order.price) * order.open_quantity,
                           control_sequences_[order.account_id]);
   }
   if (order.open_quantity > original.open_quantity) {
     check_position(order);
   }
-  const bool may_rest = match_order(
-      order, plan_sweep(order, reserve_price, request.self_trade_prevention), minimum_quantity);
-  if (!may_rest || request.policy.is_market() ||
-      request.policy.get_time_in_force() != TimeInForce::kDay) {
+  const auto is_in_call = [&] {
+    return phases_.get_cross(order.instrument_id) != CrossType::kNone;
+  };
+  bool may_rest = true;
+  if (request.policy.get_cross() == CrossType::kNone && !is_in_call()) {
+    may_rest = match_order(order, plan_sweep(order, reserve_price, request.self_trade_prevention),
+                           minimum_quantity) &&
+               !request.policy.is_market() &&
+               request.policy.get_time_in_force() == TimeInForce::kDay;
+  }
+  if (!may_rest) {
     cancel_order(order);
   } else if (order.open_quantity > 0) {
     resting_orders_.push_back(&order);
+    if (request.policy.get_cross() != CrossType::kNone || is_in_call()) {
+      set_kept_price(order, reserve_price);
+    }
   }
 }
 
@@ -234,7 +246,8 @@ void ModelEngine::on_request(const ReplaceRequest& request, Quantity minimum_qua
   const Quantity quantity =
       request.quantity - std::min(request.quantity, original->chain_executed_quantity);
   const std::int64_t required = std::int64_t{to_underlying(request.reserve_price)} * quantity;
-  if (required > original->price * original->open_quantity + request.additional_reserved.units) {
+  if (required >
+      original->get_reserve_price() * original->open_quantity + request.additional_reserved.units) {
     ++truth_.environment.coverage["sim_uncovered_replaces"];
     return;
   }
@@ -266,7 +279,9 @@ void ModelEngine::on_request(const MassCancelRequest& request) {
 }
 
 void ModelEngine::on_command(const StreamEvent& event) {
-  truth_.command_sequences[to_underlying(engine_id_)] = event.sequence;
+  if (event.sequence != Sequence{}) {
+    truth_.command_sequences[to_underlying(engine_id_)] = event.sequence;
+  }
   if (event.type == EventType::kInstrumentChanged) {
     set_instrument(event.get_body<Instrument>());
   } else if (event.type == EventType::kMarketChanged) {
@@ -274,6 +289,11 @@ void ModelEngine::on_command(const StreamEvent& event) {
     day_number_ = event.get_body<MarketState>().day_number;
     open_sequence_ = is_market_open_ ? event.sequence : open_sequence_;
     cancel_orders([this](const TrueOrder&) { return !is_market_open_; });
+    phases_.set_market_open(is_market_open_);
+  } else if (event.type == EventType::kTradingAction) {
+    apply_action(event.get_body<TradingAction>());
+  } else if (event.type == EventType::kTradingRulesChanged) {
+    phases_.change_rules(event.get_body<TradingRulesChange>());
   } else if (event.type == EventType::kAccountKilled) {
     cancel_account_orders(event.account_id, kNoInstrument);
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
@@ -287,6 +307,68 @@ void ModelEngine::on_command(const StreamEvent& event) {
   } else if (event.account_id != kNoAccount) {
     control_sequences_[event.account_id] = event.sequence;
   }
+  phases_.update_instruments();
+}
+
+void ModelEngine::apply_action(const TradingAction& action) {
+  phases_.apply_action(action);
+  phases_.update_instruments();
+  const std::size_t order_count = resting_orders_.size();
+  cancel_orders([&](const TrueOrder& order) {
+    return action.cancels_orders &&
+           (action.scope.is_market() || action.scope.instrument_id == order.instrument_id);
+  });
+  truth_.environment.coverage["sim_orders_canceled_by_halts"] +=
+      order_count - resting_orders_.size();
+  run_due_auctions();
+}
+
+void ModelEngine::run_due_auctions() {
+  for (const InstrumentId instrument_id : phases_.list_due_auctions()) {
+    run_auction(instrument_id);
+    phases_.end_call(instrument_id);
+  }
+}
+
+void ModelEngine::run_auction(InstrumentId instrument_id) {
+  auto& coverage = truth_.environment.coverage;
+  const Instrument& instrument = instruments_.at(instrument_id);
+  const bool is_closing = phases_.get_cross(instrument_id) == CrossType::kClosing;
+  NaiveAuction auction{.lower_price = to_underlying(instrument.lower_band),
+                       .upper_price = to_underlying(instrument.upper_band),
+                       .tick_size = to_underlying(instrument.tick_size),
+                       .reference_price = phases_.get_reference_price(instrument_id)};
+  std::vector<TrueOrder*> orders;
+  for (TrueOrder* const order : resting_orders_) {
+    if (order->instrument_id == instrument_id &&
+        (is_closing || order->policy.get_cross() != CrossType::kClosing)) {
+      orders.push_back(order);
+      auction.orders.push_back({is_buy(order->side), order->policy.is_market(), order->price,
+                                order->get_reserve_price(), order->open_quantity});
+    }
+  }
+  auction.run_auction();
+  for (const auto& [sell_index, buy_index, quantity] : auction.matches) {
+    ++coverage[is_closing ? "sim_closing_auction_matches" : "sim_auction_matches"];
+    coverage["sim_auction_sells_above_limit"] += auction.price > orders[sell_index]->price ? 1 : 0;
+    execute_match(*orders[sell_index], *orders[buy_index], static_cast<Quantity>(quantity),
+                  auction.price);
+  }
+  for (std::size_t index = 0; index < orders.size(); ++index) {
+    coverage["sim_uncovered_auction_sells"] += auction.orders[index].is_canceled ? 1 : 0;
+    if (auction.orders[index].is_canceled || !orders[index]->policy.can_rest()) {
+      cancel_order(*orders[index]);
+    }
+    set_kept_price(*orders[index], 0);
+  }
+}
+
+void ModelEngine::set_kept_price(TrueOrder& order, std::int64_t price) {
+  const std::int64_t old_price = order.get_reserve_price();
+  order.kept_price = price;
+  truth_.accounts[order.account_id].open_value +=
+      (order.get_reserve_price() - old_price) * order.open_quantity;
+  truth_.check_exposure(order.account_id);
 }
 
 void ModelEngine::on_firm_control(const FirmControl& control) {
@@ -302,9 +384,14 @@ void ModelEngine::on_firm_control(const FirmControl& control) {
 }
 
 void ModelEngine::set_instrument(const Instrument& instrument) {
-  instruments_[instrument.id] = instrument;
+  const Instrument previous = std::exchange(instruments_[instrument.id], instrument);
+  const bool is_changed =
+      previous.lower_band != instrument.lower_band || previous.upper_band != instrument.upper_band;
   const std::size_t order_count = resting_orders_.size();
   cancel_orders([&](const TrueOrder& order) {
+    if (order.policy.is_market()) {
+      return order.instrument_id == instrument.id && is_changed;
+    }
     return order.instrument_id == instrument.id &&
            (is_buy(order.side) ? order.price > to_underlying(instrument.upper_band)
                                : order.price < to_underlying(instrument.lower_band));
@@ -323,13 +410,21 @@ void ModelEngine::raise_fence(AccountId account_id, const Fence& fence) {
 }
 
 ModelEngine::Sweep ModelEngine::plan_sweep(const TrueOrder& taker, std::int64_t reserve_price,
-                                           SelfTradePrevention prevention) const {
+                                           SelfTradePrevention prevention) {
   Sweep sweep;
   for (TrueOrder* const maker : list_makers(taker)) {
     if (sweep.quantity == taker.open_quantity) {
       break;
     }
     sweep.has_maker = true;
+    if (taker.policy.is_post_only()) {
+      break;
+    }
+    if (const auto [lower, upper] = phases_.update_volatility_band(taker.instrument_id);
+        maker->price < lower || maker->price > upper) {
+      sweep.is_interrupted = true;
+      break;
+    }
     const bool is_self_trade = maker->account_id == taker.account_id;
     if (is_self_trade && prevention == SelfTradePrevention::kCancelOldest) {
       sweep.matches.emplace_back(maker, 0);
@@ -367,17 +462,27 @@ bool ModelEngine::match_order(TrueOrder& taker, const Sweep& sweep, Quantity min
     }
     coverage["sim_sells_above_limit"] += maker->price > taker.price ? 1 : 0;
     coverage["sim_market_order_matches"] += taker.policy.is_market() ? 1 : 0;
-    const Instrument& instrument = instruments_.at(taker.instrument_id);
-    truth_.environment.checks.require(to_underlying(instrument.lower_band) <= maker->price &&
-                                          maker->price <= to_underlying(instrument.upper_band),
-                                      Check::kAccountLimit,
-                                      "a trade at {} is outside the band of instrument {}",
-                                      maker->price, instrument.id);
-    ++last_match_number_;
-    execute_order(*maker, quantity, maker->price);
-    execute_order(taker, quantity, maker->price);
+    execute_match(*maker, taker, quantity, maker->price);
+  }
+  if (sweep.is_interrupted) {
+    ++coverage["sim_volatility_calls"];
+    phases_.start_volatility_call(taker.instrument_id);
   }
   return sweep.may_rest;
+}
+
+void ModelEngine::execute_match(TrueOrder& maker, TrueOrder& taker, Quantity quantity,
+                                std::int64_t price) {
+  const Instrument& instrument = instruments_.at(taker.instrument_id);
+  truth_.environment.checks.require(to_underlying(instrument.lower_band) <= price &&
+                                        price <= to_underlying(instrument.upper_band),
+                                    Check::kAccountLimit,
+                                    "a trade at {} is outside the band of instrument {}", price,
+                                    instrument.id);
+  ++last_match_number_;
+  execute_order(maker, quantity, price);
+  execute_order(taker, quantity, price);
+  phases_.record_trade(instrument.id, price);
 }
 
 void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_t price) {
@@ -418,7 +523,8 @@ void ModelEngine::cancel_account_orders(AccountId account_id, InstrumentId instr
 
 void ModelEngine::set_open_quantity(TrueOrder& order, Quantity quantity) {
   TrueAccount& account = truth_.accounts[order.account_id];
-  const std::int64_t change = order.price * quantity - order.price * order.open_quantity;
+  const std::int64_t change =
+      order.get_reserve_price() * (std::int64_t{quantity} - order.open_quantity);
   account.open_value += change;
   account.open_buy_value += is_buy(order.side) ? change : 0;
   order.open_quantity = quantity;
@@ -436,19 +542,22 @@ TrueOrder* ModelEngine::find_resting_order(AccountId account_id, OrderId order_i
 }
 
 std::vector<TrueOrder*> ModelEngine::list_makers(const TrueOrder& taker) const {
-  std::vector<TrueOrder*> makers;
-  std::ranges::copy_if(resting_orders_, std::back_inserter(makers), [&](const TrueOrder* maker) {
-    return maker->instrument_id == taker.instrument_id && is_buy(maker->side) != is_buy(taker.side);
-  });
   const std::int64_t sign = is_buy(taker.side) ? 1 : -1;  // Makes a worse price higher.
-  std::ranges::stable_sort(makers, {}, [&](const TrueOrder* maker) { return sign * maker->price; });
+  const auto get_rank = [&](const TrueOrder* maker) { return sign * maker->price; };
+  std::vector<TrueOrder*> makers;
+  for (TrueOrder* const maker : resting_orders_) {
+    if (maker->instrument_id == taker.instrument_id && is_buy(maker->side) != is_buy(taker.side) &&
+        maker->kept_price == 0) {
+      makers.insert(std::ranges::upper_bound(makers, get_rank(maker), {}, get_rank), maker);
+    }
+  }
   std::int64_t limit = sign * taker.price;
   if (taker.policy.is_market() && !makers.empty()) {
     const Instrument& instrument = instruments_.at(taker.instrument_id);
     const std::int64_t best_price = makers.front()->price;
-    limit =
-        std::min(sign * best_price + best_price * 500 / 10'000,
-                 sign * to_underlying(sign > 0 ? instrument.upper_band : instrument.lower_band));
+    limit = std::min(
+        sign * best_price + best_price * phases_.get_collar_bps(taker.instrument_id) / 10'000,
+        sign * to_underlying(sign > 0 ? instrument.upper_band : instrument.lower_band));
   }
   std::erase_if(makers, [&](const TrueOrder* maker) { return sign * maker->price > limit; });
   return makers;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulation/ground_truth.h"
+#include "simulation/model_phases.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 
@@ -21,6 +22,7 @@ class ModelEngine {
   void on_message(NodeId peer, Bytes message);
   void on_peer_silent(NodeId peer);
   void on_channel_closed(NodeId peer);
+  void run_due_auctions();
 
  private:
   struct Fence {
@@ -36,6 +38,7 @@ class ModelEngine {
     Quantity quantity = 0;
     bool has_maker = false;
     bool may_rest = true;
+    bool is_interrupted = false;  // By the volatility band.
   };
 
   template <typename Request>
@@ -61,9 +64,13 @@ class ModelEngine {
   void accept_order(TrueOrder terms, const auto& request, Quantity minimum_quantity,
                     const TrueOrder& original = {});
   [[nodiscard]] Sweep plan_sweep(const TrueOrder& taker, std::int64_t reserve_price,
-                                 SelfTradePrevention prevention) const;
+                                 SelfTradePrevention prevention);
   /// Returns false if the remainder of `taker` must not rest.
   bool match_order(TrueOrder& taker, const Sweep& sweep, Quantity minimum_quantity);
+  void apply_action(const TradingAction& action);
+  void run_auction(InstrumentId instrument_id);
+  void set_kept_price(TrueOrder& order, std::int64_t price);
+  void execute_match(TrueOrder& maker, TrueOrder& taker, Quantity quantity, std::int64_t price);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
   void cancel_order(TrueOrder& order, Quantity remaining_quantity = 0);
   void cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected);
@@ -84,6 +91,7 @@ class ModelEngine {
   EntryTime entry_time_;
   Sequence open_sequence_{};
   std::map<InstrumentId, Instrument> instruments_;
+  ModelPhases phases_{engine_id_, instruments_, entry_time_};
   std::map<GatewayId, Stamp> stamps_;
   std::map<AccountId, Sequence> control_sequences_;
   std::map<InstrumentId, Sequence> instrument_control_sequences_;

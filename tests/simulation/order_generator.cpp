@@ -53,6 +53,11 @@ void OrderGenerator::send_request() {
 
 template <typename Request>
 Request OrderGenerator::add_conditions(Request request) {
+  if constexpr (requires { request.cross; }) {
+    if (truth_.environment.scenario.has_auctions && random_.draw_chance(0.1)) {
+      request.cross = random_.draw_value({'O', 'C', 'H'});
+    }
+  }
   if (condition_probability_ == 0) {
     return request;
   }

@@ -130,6 +130,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
   draw_stream_config(random, scenario.config.stream);
   draw_gateway_config(random, scenario.config.gateway);
   draw_timing(random, scenario);
+  scenario.has_auctions = random.draw_chance(0.25);
   if (is_large) {
     enlarge_scenario(scenario);
   }

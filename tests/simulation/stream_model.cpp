@@ -100,6 +100,10 @@ void StreamModel::on_reference_event(const StreamEvent& event) {
     const auto credential = event.get_body<Credential>();
     truth_.credentials[credential.username] = credential;
     truth_.controls.on_credential_changed(credential.username, event.sequence);
+  } else if (event.type == EventType::kTradingAction ||
+             event.type == EventType::kInstrumentStatus ||
+             event.type == EventType::kTradingRulesChanged) {
+    truth_.trading.apply_event(event);
   } else if (event.type == EventType::kAccountBound) {
     const auto binding = event.get_body<AccountBinding>();
     truth_.login_accounts[binding.username].push_back(binding.account_id);

@@ -16,7 +16,8 @@ ClientSessionConfig draw_session_config(Environment& environment, std::uint32_t 
           .account_count = login.account_ids.size(),
           .gateway_count = environment.scenario.gateway_count,
           .login_timeout = environment.random.draw_value({100ms, 1000ms}),
-          .run = client_id + 1};
+          .run = client_id + 1,
+          .reports_trading_status = environment.scenario.has_auctions};
 }
 
 }  // namespace
@@ -214,6 +215,17 @@ void TradingClient::on_rejected(const ouch::Rejected& report) {
 void TradingClient::on_mass_cancel_received(const ouch::MassCancelResponse& report) {
   trace_event("mass cancel received", report.account_index, report.order_id)
       .on_request_closed(report.order_id);
+}
+
+void TradingClient::on_trading_status(const ouch::TradingStatus& report) {
+  ++environment_.coverage["sim_trading_statuses"];
+  if (report.state == ouch::TradingState::kTrading) {
+    environment_.checks.require(untraded_symbols_.erase(report.symbol) == 1, Check::kProtocol,
+                                "client {} was told twice that {} is trading", client_id_,
+                                trim_text(report.symbol));
+  } else {
+    untraded_symbols_.insert(report.symbol);
+  }
 }
 
 void TradingClient::on_balance(const ouch::AccountQueryResponse& report) {

@@ -34,6 +34,8 @@ class TradingClient final : private ClientTransport, private ClientListener {
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
   /// Indexed by account index.
   [[nodiscard]] const std::vector<ClientView>& get_views() const { return views_; }
+  /// Returns the instruments that this client was last told are not trading.
+  [[nodiscard]] const std::set<Symbol>& get_untraded_symbols() const { return untraded_symbols_; }
   Poller& get_poller() { return poller_; }
 
  private:
@@ -59,6 +61,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
   void on_executed(const ouch::Executed& report) override;
   void on_rejected(const ouch::Rejected& report) override;
   void on_mass_cancel_received(const ouch::MassCancelResponse& report) override;
+  void on_trading_status(const ouch::TradingStatus& report) override;
   void on_balance(const ouch::AccountQueryResponse& report) override;
   void on_order_resolved(const OrderResolution& resolution) override;
   void on_account_ready(std::uint8_t account_index, RecoveryOutcome outcome) override;
@@ -76,6 +79,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
   std::optional<Duration> login_time_;
   std::uint32_t order_count_ = 0;
   std::vector<ClientView> views_;
+  std::set<Symbol> untraded_symbols_;
   TcpConnectionPointer connection_;
   history::SessionTap tap_;
   ClientSession session_;

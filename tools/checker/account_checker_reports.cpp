@@ -34,6 +34,7 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
   }
   order->price = price;
   order->side = report.side;
+  state_.add_order_terms(report);
   order->is_immediate = is_immediate_order(report);
   order->is_post_only = report.post_only == ouch::kPostOnly;
   mark_acked(*order);
@@ -72,8 +73,12 @@ void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderStat
   }
   const Exposure change = set_open_quantity(order, state == ouch::OrderState::kLive ? quantity : 0);
   refusal_check_.on_exposure_change(order.request_index, change);
+  const bool may_reuse_reservation =
+      change.gross <= replaced_value ||
+      (order.original_id != OrderId{} &&
+       state_.may_have_hidden_reservation(state_.shard.has_had_call));
   exposure_check_.check_exposure(state_, {order.id, order.send_sequence, is_buy(order.side),
-                                          change.gross <= replaced_value, order.request_index});
+                                          may_reuse_reservation, order.request_index});
 }
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Accepted& report) {

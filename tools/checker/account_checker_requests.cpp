@@ -23,6 +23,7 @@ bool is_resend(const Order& first, const Order& second) {
 void AccountChecker::on_request(std::uint32_t session_index, const ouch::EnterOrder& request) {
   Order order = make_order(request);
   order.side = request.side;
+  state_.add_order_terms(request);
   add_request(session_index, order);
 }
 

@@ -179,6 +179,8 @@ void AccountChecker::restate_order(const ouch::Accepted& report) {
   order->price = convert_price(report.price);
   order->symbol_hash = hash_symbol(report.symbol);
   order->side = report.side;
+  order->is_immediate = is_immediate_order(report);
+  state_.add_order_terms(report);
   order->executed_quantity = report.executed_quantity;
   // A cancel in doubt takes effect only if it is sent again, after all requests so far.
   order->cancel_request_index = order->cancel_quantity < report.quantity ? UINT32_MAX : 0;

@@ -9,6 +9,7 @@
 #include "checker/execution_matcher.h"
 #include "checker/order_table.h"
 #include "core/decimal.h"
+#include "stream/trading_data.h"
 
 namespace kestrel::history {
 
@@ -23,9 +24,13 @@ struct ShardState {
   bool is_quiescent = false;
   bool has_new_cancel_on_disconnect = false;  // Some login enabled it after genesis.
   bool has_firm_kill = false;
-  Sequence stream_sequence{};      // All events through it have been applied.
-  Sequence expiry_end_sequence{};  // An order sent before it may have expired with its day.
-  std::uint32_t day_number = 0;    // Of the stream's latest market event.
+  Sequence stream_sequence{};       // All events through it have been applied.
+  Sequence expiry_end_sequence{};   // An order sent before it may have expired with its day.
+  std::uint32_t day_number = 0;     // Of the stream's latest market event.
+  Sequence halt_cancel_sequence{};  // Of the latest halt that cancels orders.
+  Sequence auction_end_sequence{};  // A sell that was sent before it may have ended in an auction.
+  bool has_had_call = false;
+  TradingData trading;
   BandHistory bands;
   CommandHistory commands;
   CheckResult result;
@@ -51,6 +56,9 @@ struct AccountState {
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
   Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.
   bool has_range_error = false;
+  // An order that awaits an auction can reserve more than a history shows. The account has had:
+  bool has_sell_or_market_order = false;
+  bool has_auction_only_order = false;
   AccountReplay replay;
   Money reserved_volume;                 // Of all trade reports, at their reserve prices.
   std::vector<Epoch> id_restart_epochs;  // Sorted. Each may reuse the ids of lower epochs.
@@ -63,6 +71,14 @@ struct AccountState {
     return static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(
         std::ranges::upper_bound(id_restart_epochs, epoch) - id_restart_epochs.begin(),
         kUnknownIdSeries));
+  }
+
+  void add_order_terms(const auto& terms) {
+    has_sell_or_market_order |= !is_buy(terms.side) || ouch::is_market_price(terms.price);
+    has_auction_only_order |= terms.cross != 'N';
+  }
+  [[nodiscard]] bool may_have_hidden_reservation(bool may_be_in_call) const {
+    return has_sell_or_market_order && (may_be_in_call || has_auction_only_order);
   }
 
   /// Returns whether `sum` leaves room for another order or trade. The first false result adds a

@@ -215,15 +215,18 @@ void BalanceCheck::check_final_reserved(const AccountState& account,
   ++account.shard.result.counts.final_reserved_count;
   // An execution stays reserved until the gateway reads its trade report.
   const Money unconsumed_amount = later_trades->value + later_trades->surplus;
-  if (answer.reserved != open_value.gross + unconsumed_amount) {
+  const bool is_lower_bound =
+      account.may_have_hidden_reservation(account.shard.trading.has_calls());
+  if (is_lower_bound ? answer.reserved < open_value.gross + unconsumed_amount
+                     : answer.reserved != open_value.gross + unconsumed_amount) {
     account.add_violation(
         Promise::kExactBalance, {},
         "final reserved is {} at sequence {}, but open orders reserve {} and later trades {}",
         format_money(answer.reserved), answer.sequence, format_money(open_value.gross),
         format_money(unconsumed_amount));
   }
-  if (answer.buy_exposure && answer.sell_exposure && account.has_all_executions &&
-      account.shard.has_stream()) {
+  if (!is_lower_bound && answer.buy_exposure && answer.sell_exposure &&
+      account.has_all_executions && account.shard.has_stream()) {
     check_final_net_exposure(account);
   }
 }

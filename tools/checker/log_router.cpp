@@ -64,6 +64,7 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
       const StreamEvent event = load_value<EngineCommand>(message).event;
       rules.on_command(event);
       if (event.type == EventType::kInstrumentChanged ||
+          (event.type == EventType::kTradingAction && event.sequence != Sequence{}) ||
           event.type == EventType::kMassCancelOrdered) {
         return EngineRecord{EngineRecordType::kCommand, engine_id, kNoGateway, kNoAccount,
                             Epoch{to_underlying(event.sequence)}};
@@ -82,7 +83,8 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
 bool are_counterparts(const TradeReport& first, const TradeReport& second) {
   return first.quantity == second.quantity && first.price == second.price &&
          first.instrument_id == second.instrument_id && is_buy(first.side) != is_buy(second.side) &&
-         first.liquidity != second.liquidity;
+         is_maker_report(first.liquidity) && !is_maker_report(second.liquidity) &&
+         is_auction_report(first.liquidity) == is_auction_report(second.liquidity);
 }
 
 }  // namespace
@@ -112,6 +114,9 @@ void LogRouter::on_stream_event(const StreamEvent& event) {
   stream_sequence_ = event.sequence;
   if (event.type == EventType::kTradeReport && has_whole_stream_) {
     check_match(event);
+    phases_.check_report(event, result_);
+  } else if (event.type == EventType::kInstrumentStatus) {
+    phases_.on_status(event, result_);
   }
   if (event.account_id == kNoAccount) {
     for (LogBatch& batch : batches_) {
@@ -128,6 +133,7 @@ void LogRouter::skip_stream_through(Sequence sequence) {
     writer_.write_record({RecordType::kStreamSkip, 0, to_bytes(sequence)});
     stream_sequence_ = sequence;
     has_whole_stream_ = false;
+    phases_ = {};
     count_record();
   }
 }

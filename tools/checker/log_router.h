@@ -10,6 +10,7 @@
 #include "checker/engine_rules.h"
 #include "checker/history_file.h"
 #include "checker/log_queue.h"
+#include "checker/phase_check.h"
 #include "core/account_index_map.h"
 #include "core/node_id.h"
 
@@ -67,6 +68,7 @@ class LogRouter {
   Sequence split_match_sequence_;  // The counterpart of this report may precede the history.
   bool has_other_clients_;
   bool has_whole_stream_ = true;
+  PhaseCheck phases_;
   std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
   std::array<EngineRules, kMaxEngineCount> engine_rules_;
   CheckResult result_;

@@ -62,8 +62,14 @@ static_assert(sizeof(Order) == 64);
              : static_cast<Price>(std::min<ouch::RawPrice>(price, UINT32_MAX));
 }
 
-/// Returns whether the engine may cancel the order of an OUCH request or ack on its arrival.
+/// Returns whether the engine may cancel the order of an OUCH request or ack on its arrival, or in
+/// an auction.
 [[nodiscard]] bool is_immediate_order(const auto& terms) {
+  if constexpr (requires { terms.cross; }) {
+    if (terms.cross != 'N') {
+      return true;
+    }
+  }
   return terms.time_in_force == TimeInForce::kImmediateOrCancel ||
          ouch::is_market_price(terms.price);
 }

@@ -144,6 +144,7 @@ Money RefusalCheck::compute_available_amount(const AccountState& account,
 
 void RefusalCheck::check_refusal(const AccountState& account, const Refusal& refusal) const {
   if (!is_replayed(account, refusal.sequence) ||
+      account.may_have_hidden_reservation(account.shard.has_had_call) ||
       (!account.has_all_executions &&
        account.replay.has_net_mode(refusal.sequence, refusal.sequence))) {
     account.skip_check();

@@ -190,11 +190,30 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     state_.bands.add_band(event.sequence, event.get_body<Instrument>());
   } else if (event.type == EventType::kFirmChanged) {
     state_.has_firm_kill |= event.get_body<FirmChange>().firm.is_killed;
+  } else if (event.type == EventType::kTradingAction) {
+    if (event.get_body<TradingAction>().cancels_orders) {
+      state_.halt_cancel_sequence = event.sequence;
+    }
+  } else if (event.type == EventType::kInstrumentStatus) {
+    apply_status(event);
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
   } else if (event.type == EventType::kAccountBound) {
     // The login may have cancel-on-disconnect.
     get_account({event.get_body<AccountBinding>().account_id}).allow_automatic_cancels();
+  }
+}
+
+void ShardAccounts::apply_status(const StreamEvent& event) {
+  const auto status = event.get_body<InstrumentStatus>();
+  state_.trading.apply_event(event);
+  state_.has_had_call |= status.cross != CrossType::kNone;
+  if (status.phase == TradingPhase::kCrossing) {
+    crossing_instruments_.insert(status.instrument_id);
+    state_.auction_end_sequence = kMaxSequence;
+  } else if (crossing_instruments_.erase(status.instrument_id) > 0 &&
+             crossing_instruments_.empty()) {
+    state_.auction_end_sequence = event.sequence;
   }
 }
 

@@ -35,13 +35,14 @@ void add_conditions(ExecutionPolicy policy, Json& result) {
 }
 
 Json describe_order(const char* type_name, const auto& request) {
-  Json result =
-      describe_fenced_request(type_name, request,
-                              {{"order_id", request.order_id},
-                               {"quantity", request.quantity},
-                               {"price", format_price(request.price)},
-                               {"reserve_price", format_price(request.reserve_price)},
-                               {"time_in_force", request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel ? "ioc" : "day"}});
+  Json result = describe_fenced_request(
+      type_name, request,
+      {{"order_id", request.order_id},
+       {"quantity", request.quantity},
+       {"price", format_price(request.price)},
+       {"reserve_price", format_price(request.reserve_price)},
+       {"time_in_force",
+        request.policy.get_time_in_force() == TimeInForce::kImmediateOrCancel ? "ioc" : "day"}});
   add_conditions(request.policy, result);
   return result;
 }

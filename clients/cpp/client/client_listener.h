@@ -65,6 +65,9 @@ class ClientListener {
   /// Answers query_balance. The amounts are absent if the gateway does not own the account.
   virtual void on_balance(const ouch::AccountQueryResponse& /*report*/) {}
   virtual void on_system_event(const ouch::SystemEvent& /*report*/) {}
+  /// With ClientSessionConfig::reports_trading_status, for each change. Every instrument starts as
+  /// kTrading. Of the changes during a disconnection, only the result may arrive.
+  virtual void on_trading_status(const ouch::TradingStatus& /*report*/) {}
 
   /// Called in a new session after the missed executions, in order id order. Also called for a
   /// replace whose original order closed first, to which OUCH gives no reply.

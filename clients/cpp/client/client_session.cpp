@@ -253,6 +253,12 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
   if (!is_resumed) {
     writer_.append_debug(soup::kReportMovesText);
   }
+  if (config_.reports_trading_status) {  // The request may have been lost before a resume.
+    if (!is_resumed) {
+      statuses_.on_list_requested();
+    }
+    writer_.append_debug(soup::kReportStatusText);
+  }
 }
 
 bool ClientSession::apply_grants() {
@@ -293,7 +299,9 @@ void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*n
   listener_.invoke_callback<&ClientListener::on_system_event>(report);
 }
 
-void ClientSession::on_report(const ouch::TradingStatus& /*report*/, MonotonicTime /*now*/) {}
+void ClientSession::on_report(const ouch::TradingStatus& report, MonotonicTime /*now*/) {
+  statuses_.on_report(report, listener_);
+}
 
 template <typename Report>
 void ClientSession::on_report(const Report& report, MonotonicTime now) {

@@ -11,6 +11,7 @@
 #include "client/client_transport.h"
 #include "client/failover_backoff.h"
 #include "client/output_delay_monitor.h"
+#include "client/status_tracker.h"
 #include "client/submit_result.h"
 #include "core/time.h"
 
@@ -36,6 +37,7 @@ struct ClientSessionConfig {
   std::uint64_t client_token = 0;
   /// Enter and Replace are also refused while output waits for longer; see OutputDelayMonitor.
   Duration max_output_delay = 250ms;
+  bool reports_trading_status = false;  // See ClientListener::on_trading_status.
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The
@@ -193,6 +195,7 @@ class ClientSession {
   ClientSessionConfig config_;
   ClientTransport& transport_;
   CatchingListener listener_;
+  StatusTracker statuses_;
   ClientTap* tap_;
   RequestWriter writer_;
   OutputDelayMonitor output_monitor_{config_.max_output_delay};

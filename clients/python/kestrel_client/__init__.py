@@ -11,16 +11,19 @@ from .feed_receiver import FeedEvent, FeedMessage, FeedReset
 from .market_data import MarketDataClient
 from .messages import (
     Accepted, AccountQueryResponse, Canceled, Executed, MassCancelResponse, Modified, Rejected,
-    Replaced, SystemEvent,
+    Replaced, SystemEvent, TradingStatus,
 )
 from .session import SessionConfig
-from .values import MARKET_PRICE, RejectReason, Side, TimeInForce, format_price, parse_price
+from .values import (
+    MARKET_PRICE, Cross, RejectReason, Side, TimeInForce, TradingState, format_price, parse_price,
+)
 
 __all__ = [
     "Accepted", "AccountQueryResponse", "AccountReady", "BackPressureError", "Canceled", "Client",
-    "ClientError", "ConnectionClosed", "DecodeError", "Event", "Executed", "FeedEvent",
+    "ClientError", "ConnectionClosed", "Cross", "DecodeError", "Event", "Executed", "FeedEvent",
     "FeedMessage", "FeedReset", "MARKET_PRICE", "MarketDataClient", "MassCancelResponse",
     "Modified", "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected",
     "Replaced", "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
-    "SystemEvent", "TimeInForce", "UnknownOrderError", "format_price", "parse_price",
+    "SystemEvent", "TimeInForce", "TradingState", "TradingStatus", "UnknownOrderError",
+    "format_price", "parse_price",
 ]

@@ -15,7 +15,7 @@ from .messages import (
 )
 from .session import Session, SessionConfig
 from .signals import defer_signals
-from .values import Side, TimeInForce
+from .values import Cross, Side, TimeInForce
 
 _EventType = TypeVar("_EventType", bound=Event)
 _MAX_ACCOUNT_COUNT = 256
@@ -64,14 +64,15 @@ class Client:
     def enter_order(self, symbol: str, side: Side, quantity: int, price: int, *,
                     time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
                     order_id: int = 0, account_index: int = 0, is_post_only: bool = False,
-                    minimum_quantity: int = 0) -> int:
+                    minimum_quantity: int = 0, cross: Cross = Cross.NONE) -> int:
         """Send an order and return its id. An `order_id` of 0 selects the next one.
 
         `price` is a limit, or MARKET_PRICE. A `minimum_quantity` needs IMMEDIATE_OR_CANCEL, and
-        makes the order fill or kill if it equals `quantity`.
+        makes the order fill or kill if it equals `quantity`. With a `cross`, the order executes
+        only in that auction.
         """
         return self._get_writable_account(account_index, is_order=True).submit_request(EnterOrder(
-            order_id, side, quantity, symbol, price, time_in_force,
+            order_id, side, quantity, symbol, price, time_in_force, cross=cross,
             client_order_id=client_order_id, account_index=account_index,
             post_only="P" if is_post_only else None, minimum_quantity=minimum_quantity))
 

@@ -138,6 +138,18 @@ class SystemEvent(Report):
 
 
 @dataclass(frozen=True)
+class TradingStatus(Report):
+    """`state` is a TradingState value. `auction_price` is that of the newest auction, or 0."""
+
+    TYPE = b"H"
+    OMITS_EMPTY_APPENDAGE = True
+    symbol: str = _make_text_field(8)
+    state: str = _make_text_field(1, "T")
+    cross: str = _make_text_field(1, "N")
+    auction_price: int = _make_integer_field(8)
+
+
+@dataclass(frozen=True)
 class Accepted(Report):
     """If `is_restated`, `quantity` is the open quantity."""
 
@@ -223,6 +235,7 @@ class Executed(Report):
     order_symbol: str | None = None
     execution_day: int = 0  # Of an earlier trading day, if the gateway knows it.
     account_epoch: int = 0  # When the trade was sequenced, if the gateway knows it.
+    is_auction_buy: bool = False  # Both sides of an auction's match have the same `liquidity`.
 
 
 @dataclass(frozen=True)

@@ -37,6 +37,7 @@ _OPTIONS = {
     "execution_day": _Option(110, 4, int),
     "is_of_current_day": _Option(111, 0, bool),
     "has_cancel_on_disconnect": _Option(112, 0, bool),
+    "is_auction_buy": _Option(113, 0, bool),
     "order_symbol": _Option(120, 8, str),
     "account_epoch": _Option(123, 8, int),
     "buy_exposure": _Option(140, 8, int),

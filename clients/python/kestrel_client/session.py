@@ -12,9 +12,10 @@ from .backoff import FailoverBackoff
 from .connection import Address, Connection
 from .errors import BackPressureError, DecodeError, StoppedError
 from .events import ConnectionClosed, Event, Stopped, StopReason
-from .messages import AccountQueryResponse, Rejected, Report, Request, SystemEvent
+from .messages import AccountQueryResponse, Rejected, Report, Request, SystemEvent, TradingStatus
 from .probe import GatewayProbe
 from .signals import defer_signals
+from .status_tracker import StatusTracker
 from .values import RejectReason
 
 
@@ -28,6 +29,7 @@ class SessionConfig:
     heartbeat_interval: float = 1.0
     max_output_bytes: int = 4 << 20  # For Enter and Replace; other requests may use twice it.
     return_interval: float = 30.0  # Between attempts to return after a failover; 0 for never.
+    reports_trading_status: bool = False  # Delivers a TradingStatus for each change.
 
 
 class Session:
@@ -62,6 +64,7 @@ class Session:
         self._moved_indexes: set[int] = set()
         self._home_gateway_index = 0  # The application's choice.
         self._probe = GatewayProbe(credentials, config.return_interval)
+        self._statuses = StatusTracker()
         self._failure_count = 0
         self._preferred_gateway_index = 0
         self._deadline = 0.0  # Of the next connect, the login or the silence, by state.
@@ -254,6 +257,9 @@ class Session:
                 account.on_session_start()
         if not is_resumed:
             self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_MOVES))
+            self._statuses.on_list_requested()
+        if self._config.reports_trading_status:  # The request may have been lost before a resume.
+            self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_STATUS))
 
     def _apply_grants(self) -> bool:
         """Return whether the new session has an account that the application uses."""
@@ -285,6 +291,9 @@ class Session:
             self._stop_session(StopReason.SESSION_ENDED)
 
     def _on_report(self, report: Report) -> None:
+        if isinstance(report, TradingStatus):
+            self.events += self._statuses.apply_report(report)
+            return
         if isinstance(report, SystemEvent):
             is_first_report = self._position.sequence_number == 2
             if report.code == "S" and not is_first_report:

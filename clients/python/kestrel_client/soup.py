@@ -23,6 +23,7 @@ SESSION_UNAVAILABLE = b"S"
 
 # Payloads of DEBUG.
 REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
+REPORT_STATUS = b"report_status"  # Requests TradingStatus reports.
 EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 GRANT_PREFIX = b"grant="
 HEARTBEAT_INTERVAL_PREFIX = b"heartbeat_interval_ms="

@@ -21,6 +21,21 @@ class TimeInForce(str, Enum):
     IMMEDIATE_OR_CANCEL = "3"
 
 
+class Cross(str, Enum):
+    NONE = "N"
+    OPENING = "O"
+    CLOSING = "C"
+    REOPENING = "H"
+
+
+class TradingState(str, Enum):
+    TRADING = "T"
+    HALTED = "H"
+    CALL = "Q"
+    VOLATILITY_CALL = "P"
+    CLOSED = "C"
+
+
 class RejectReason(IntEnum):
     MARKET_CLOSED = 0x02
     INVALID_DISPLAY = 0x03

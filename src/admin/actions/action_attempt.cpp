@@ -135,6 +135,25 @@ bool ActionAttempt::check_outcome_record() {
     result_ =
         make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
   }
+  if (result_ && submission_.check_completion != nullptr) {
+    deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+    step_ = &ActionAttempt::check_completion;
+  }
+  return true;
+}
+
+// After kOutcomeUnknown the client repeats the request, which then waits again.
+bool ActionAttempt::check_completion() {
+  const ApiResult<bool> is_complete = submission_.check_completion(*call_, *result_);
+  if (!is_complete.value_or(false)) {
+    if (!has_timed_out()) {
+      return false;
+    }
+    result_ = make_api_error(
+        kOutcomeUnknown, "the action is applied, but is not known to be complete: {}",
+        is_complete ? "an engine is still executing it" : is_complete.error().message);
+  }
+  step_ = nullptr;
   return true;
 }
 

@@ -39,6 +39,7 @@ class ActionAttempt {
   bool check_attempt_record();
   bool check_reply();
   bool check_outcome_record();
+  bool check_completion();
 
   void run_handler();
   void begin_submission();

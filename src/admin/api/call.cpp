@@ -37,6 +37,8 @@ ErrorKind get_error_kind(RequestStatus status) {
       return {kConflict, "capacity_exceeded"};
     case RequestStatus::kWrongMarketPhase:
     case RequestStatus::kRepeatedDayStart:
+    case RequestStatus::kNotInCall:
+    case RequestStatus::kTradingHalted:
       return {kConflict, "wrong_market_phase"};
     case RequestStatus::kSuperseded:
       return {kConflict, "superseded"};

@@ -7,15 +7,19 @@
 namespace kestrel::admin {
 
 class AuditMirror;
+class Call;
 
 /// What an action's handler asks the sequencer to apply, atomically.
 struct Submission {
   /// Names the request at an index of `batch`, for the error message.
   using SubjectFormatter = std::function<std::string(std::size_t index, const AdminRequest&)>;
+  /// Returns whether an applied action has had its whole effect, and may add to its `result`.
+  using CompletionCheck = ApiResult<bool> (*)(Call& call, Json& result);
 
   std::vector<AdminRequest> batch;
   SubjectFormatter format_subject;  // It outlives the handler.
   bool has_next_variant = false;    // See Call::select_variant.
+  CompletionCheck check_completion = nullptr;
 
   [[nodiscard]] ApiError describe_refusal(const AdminReply& reply) const;
 };
@@ -48,6 +52,8 @@ class Call : public Arguments {
                                              Submission::SubjectFormatter format_subject);
   [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,
                                                const std::string& subject);
+  /// Delays the answer, after the audit record has the outcome, until `check` returns true.
+  void await_completion(Submission::CompletionCheck check) { submission_.check_completion = check; }
   /// For a batch that depends on more than the arguments, and so can differ from the one with which
   /// an earlier attempt used the request id. Returns 0 in the handler's first run. After each
   /// kRequestIdConflict it runs again and gets the next index, up to `variant_count` - 1.

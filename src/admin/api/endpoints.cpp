@@ -1,6 +1,7 @@
 #include "admin/api/endpoints.h"
 
 #include "admin/api/handlers.h"
+#include "admin/api/trading_endpoints.h"
 #include "admin/queries/trade_formatter.h"
 #include "config/reference_csv.h"
 
@@ -208,8 +209,6 @@ std::vector<Endpoint> make_instrument_endpoints() {
         {"upper_band", Price{}, "Highest price (default: 10% above the reference)"},
         {"engine", std::uint32_t{}, "Engine index (default: by a hash of the symbol)"}}},
       {"import", "Add all instruments of a CSV file, or none", kUpload, import_instruments},
-      {"halt", "Reject new orders in an instrument", kSetting, halt_instrument, {symbol}},
-      {"resume", "End a halt", kSetting, resume_instrument, {symbol}},
       {"set-bands",
        "Change the price band",
        kSetting,
@@ -324,8 +323,10 @@ std::vector<EndpointGroup> make_endpoint_groups() {
        make_account_endpoints()},
       {"firm", "Manage firms, their credit and their kill switch", make_firm_endpoints()},
       {"login", "Manage client credentials", make_login_endpoints()},
-      {"instrument", "Manage instruments", make_instrument_endpoints()},
-      {"market", "Show prices and market data feeds", make_market_endpoints()},
+      {"instrument", "Manage instruments",
+       add_trading_endpoints(make_instrument_endpoints(), /*is_market=*/false)},
+      {"market", "Halt the market, run auctions, and show prices and feeds",
+       add_trading_endpoints(make_market_endpoints(), /*is_market=*/true)},
       {"day", "End and start trading days", make_day_endpoints()},
       {"action", "Order actions that are delayed or retried", {make_action_time_endpoint()}},
       {"trades", "Export the trade journal", {make_export_endpoint()}},

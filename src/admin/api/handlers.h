@@ -71,6 +71,14 @@ ApiResult<Json> list_feeds(Call& call);
 ApiResult<Json> list_prices(Call& call);
 ApiResult<Json> show_depth(Call& call);
 
+// trading_handlers.cpp
+ApiResult<Json> halt_trading(Call& call);
+ApiResult<Json> resume_market(Call& call);
+ApiResult<Json> start_call(Call& call);
+ApiResult<Json> end_call(Call& call);
+ApiResult<Json> set_trading_rules(Call& call);
+ApiResult<Json> show_trading_status(Call& call);
+
 // issue_time.cpp
 ApiResult<Json> show_action_time(Call& call);
 

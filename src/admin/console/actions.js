@@ -99,7 +99,7 @@ function confirmAction({fields = [], ...action}) {
   const isSingleClick = ({detail: clickCount}) => clickCount < 2;
   getElement("confirm").onclick = isSingleClick;
   getElement("dismiss").onclick = (event) => isSingleClick(event) && dialog.close();
-  form.reset();
+  HTMLFormElement.prototype.reset.call(form);  // A field named "reset" hides the method.
   clearTimeout(confirmTimer);
   getElement("confirm").disabled = refusedAction?.title === action.title;
   if (getElement("confirm").disabled) {

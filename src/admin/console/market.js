@@ -19,9 +19,6 @@ const makePhaseBadge = () =>
   marketPhase === "open" ? makeBadge("trading", "ok") : makeBadge(marketPhase ?? NO_VALUE, "muted");
 
 function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
-  const haltAction = halted
-    ? {path: "instrument/resume", title: `Resume ${symbol}`, description: "Orders are accepted again."}
-    : {path: "instrument/halt", title: `Halt ${symbol}`, description: "New orders are rejected."};
   const bandAction = {
     path: "instrument/set-bands",
     title: `Change the band of ${symbol}`,
@@ -37,13 +34,14 @@ function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
   };
   return [
     symbol,
-    halted ? makeBadge("halted", "error") : makePhaseBadge(),
+    halted ? makeBadge("halted", "error") : makeStatusBadge(symbol) ?? makePhaseBadge(),
     engine,
     ...prices,
     makeText([
-      makeActionButton(halted ? "Resume" : "Halt", {...haltAction, values: {symbol}}), " ",
+      makeHaltButton(symbol, halted), " ",
       makeActionButton("Band", {...bandAction, values: {symbol}}), " ",
-      makeActionButton("Limits", {...limitAction, values: {symbol}}),
+      makeActionButton("Limits", {...limitAction, values: {symbol}}), " ",
+      ...makeAuctionButtons(symbol, isInCall(symbol)),
     ]),
   ];
 }
@@ -65,6 +63,7 @@ function renderInstruments() {
 getElement("instrument-filter").oninput = renderInstruments;
 
 const MARKET_POLLS = [
+  TRADING_STATUS_POLL,
   {
     intervalMs: 1000,
     elementIds: ["instruments"],

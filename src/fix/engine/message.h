@@ -76,6 +76,8 @@ enum class Tag : int {
   kExecType = 150,
   kLeavesQty = 151,
   kCashOrderQty = 152,
+  kUnsolicitedIndicator = 325,
+  kSecurityTradingStatus = 326,
   kRefTagId = 371,
   kRefMsgType = 372,
   kSessionRejectReason = 373,
@@ -214,6 +216,7 @@ constexpr const char* kNewOrderSingle = "D";
 constexpr const char* kOrderCancelRequest = "F";
 constexpr const char* kOrderCancelReplaceRequest = "G";
 constexpr const char* kOrderStatusRequest = "H";
+constexpr const char* kSecurityStatus = "f";
 constexpr const char* kBusinessMessageReject = "j";
 constexpr const char* kOrderMassCancelRequest = "q";
 constexpr const char* kOrderMassCancelReport = "r";

@@ -11,7 +11,17 @@ namespace {
 
 bool is_valid_replace(const ClientRequest& request, const Order& original) {
   return request.invalid_reason == RejectReason{} &&
-         (request.side == Side{} || request.side == original.get_final_side());
+         (request.side == Side{} || request.side == original.get_final_side()) &&
+         (original.policy.get_cross() == CrossType::kNone ||
+          (!request.policy.is_post_only() && request.minimum_quantity == 0));
+}
+
+/// Returns whether the engine will probably keep the order, and its whole reservation, for an
+/// auction.
+bool may_await_auction(ExecutionPolicy policy, InstrumentId instrument_id,
+                       const ReferenceData& data) {
+  return policy.get_cross() != CrossType::kNone ||
+         data.get_trading_data().is_in_call(instrument_id);
 }
 
 /// A market order is checked and reserved at the band's highest price, on both sides.
@@ -23,7 +33,8 @@ Price select_price(const ClientRequest& request, const Instrument& instrument) {
   return request.price;
 }
 
-Order make_replacement(const Order& original, const ClientRequest& request, Price price) {
+Order make_replacement(const Order& original, const ClientRequest& request, Price price,
+                       bool may_wait) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
   const bool is_more_aggressive =
       is_buy(original.side) ? price > original.price : price < original.price;
@@ -37,9 +48,10 @@ Order make_replacement(const Order& original, const ClientRequest& request, Pric
           .attributes = {request.attributes.client_order_id, request.attributes.display,
                          original.attributes.capacity},
           .minimum_quantity = request.minimum_quantity,
-          .policy = request.policy,
-          .may_take_liquidity =
-              original.may_take_liquidity || is_more_aggressive || !request.policy.can_rest(),
+          .policy = request.policy.inherit_cross(original.policy),
+          .may_take_liquidity = original.may_take_liquidity || is_more_aggressive ||
+                                !request.policy.can_rest() || may_wait ||
+                                original.kept_reserve_price > original.price,
           .is_pending_replacement = true};
 }
 
@@ -228,6 +240,10 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
                       .attributes = request.attributes,
                       .arrival_time_us = to_wrapping_microseconds(arrival_time),
                       .minimum_quantity = request.minimum_quantity,
+                      .kept_reserve_price = may_await_auction(request.policy, instrument->id,
+                                                              get_context().reference_data)
+                                                ? reservation->reserve_price
+                                                : Price{},
                       .policy = request.policy,
                       .may_take_liquidity = true,
                       .requests_commit_time = request.requests_commit_time};
@@ -255,9 +271,13 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
   }
   const Instrument& instrument =
       *get_context().reference_data.find_instrument(original->instrument_id);
-  const Order order = make_replacement(*original, request, select_price(request, instrument));
+  const bool may_wait =
+      may_await_auction(original->policy, instrument.id, get_context().reference_data);
+  Order order = make_replacement(*original, request, select_price(request, instrument), may_wait);
   const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
-  const OrderTerms old_terms{order.side, original->price, original->get_uncanceled_quantity()};
+  const Price old_price =
+      original->may_take_liquidity ? original->price : original->get_reserve_price();
+  const OrderTerms old_terms{order.side, old_price, original->get_uncanceled_quantity()};
   const auto reservation =
       risk_.fit_replace(old_terms, order, request.quantity, instrument, orders_);
   if (reason != RejectReason{} || !reservation || reservation->is_truncated) [[unlikely]] {
@@ -286,6 +306,7 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
     if (has_position_check_) [[unlikely]] {
       position_check_->add_open_order(&order);  // Both orders count until the answer.
     }
+    order.kept_reserve_price = may_wait ? reservation->reserve_price : Price{};
     orders_.send_replace(order, *original, request.quantity, *reservation,
                          get_ledger().limits.self_trade_prevention);
   }

@@ -30,6 +30,11 @@ namespace kestrel::gateway {
       .lifetime = request.time_in_force == TimeInForce::kDay ? kDay : kImmediateOrCancel,
       .is_post_only = request.post_only == ouch::kPostOnly,
       .is_market = ouch::is_market_price(request.price)};
+  if constexpr (requires { request.cross; }) {
+    if (request.cross != 'N') [[unlikely]] {
+      terms.cross = static_cast<CrossType>(ouch::kCrossCodes.find(request.cross) & 3);
+    }
+  }
   if (get_minimum_quantity(request) == request.quantity) [[unlikely]] {
     terms.lifetime = kFillOrKill;
   }
@@ -81,7 +86,11 @@ template <typename Request>
       request.capacity != 'O') {
     return RejectReason::kInvalidCapacity;
   }
-  return request.cross != 'N' ? RejectReason::kInvalidCross : validate_terms(request);
+  if (request.cross != 'N' && (ouch::kCrossCodes.find(request.cross) == std::string_view::npos ||
+                               get_minimum_quantity(request) != 0)) {
+    return RejectReason::kInvalidCross;
+  }
+  return validate_terms(request);
 }
 
 [[nodiscard]] inline RejectReason validate_mass_cancel(const ouch::MassCancel& request) {

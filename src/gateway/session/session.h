@@ -70,6 +70,9 @@ class Session final : public Client, public ListHook<DirtyTag> {
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_heartbeat();
   void enable_move_reports() { reports_moves_ = true; }
+  /// Sends `statuses`, and from then on each one that report_status gets.
+  void enable_status_reports(std::span<const ouch::TradingStatus> statuses);
+  void report_status(ouch::TradingStatus status);
   void on_resume(InputPosition input_position);
   /// Continues the replays that wait for the client to read, and a postponed start of day.
   void on_output_written() {
@@ -185,6 +188,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;
+  bool reports_status_ = false;
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   std::uint16_t pending_grant_count_ = 0;
   bool is_accepted_ = false;  // Login Accepted has been queued once.

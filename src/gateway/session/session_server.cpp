@@ -107,6 +107,8 @@ bool SessionServer::on_control_packet(Connection& connection, const soup::Packet
     session->on_heartbeat();
   } else if (session != nullptr && is_debug_text(packet, soup::kReportMovesText)) {
     session->enable_move_reports();
+  } else if (session != nullptr && is_debug_text(packet, soup::kReportStatusText)) {
+    sessions_.enable_status_reports(*session);
   }
   return true;
 }

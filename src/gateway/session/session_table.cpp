@@ -231,6 +231,14 @@ void SessionTable::on_credential_changed(const StreamEvent& event) {
   }
 }
 
+void SessionTable::on_reference_event(const StreamEvent& event) {
+  if (const auto status = statuses_.on_event(event)) {
+    for (auto& [name, session] : sessions_) {
+      session.report_status(*status);
+    }
+  }
+}
+
 void SessionTable::on_market_changed(const StreamEvent& event) {
   const bool is_open = is_day_start(event);
   if (is_open) {

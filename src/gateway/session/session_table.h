@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "gateway/day/status_board.h"
 #include "gateway/session/connection_table.h"
 
 namespace kestrel::gateway {
@@ -37,6 +38,11 @@ class SessionTable {
   /// Ends the sessions of a disabled login, and reports the market's close and open.
   void on_credential_changed(const StreamEvent& event);
   void on_market_changed(const StreamEvent& event);
+  /// Reports the change of an instrument's status, to the sessions that have asked for it.
+  void on_reference_event(const StreamEvent& event);
+  void enable_status_reports(Session& session) const {
+    session.enable_status_reports(statuses_.list_statuses());
+  }
   /// The reference events that follow are the newest of a skipped range.
   void on_stream_reset() { rejoin_sequence_ = context_.stream.get_applied_sequence(); }
 
@@ -74,6 +80,7 @@ class SessionTable {
   ServerContext& context_;
   const ClockReading& now_ = context_.now;
   ConnectionTable& connections_;
+  StatusBoard statuses_{context_.stream.get_reference_data()};
   bool is_draining_ = false;
   bool is_isolated_ = false;
   MonotonicTime memory_check_time_;

@@ -23,6 +23,7 @@ from pathlib import Path
 from .checker import check_events
 from .cluster import Cluster
 from .faults import FaultInjector
+from .market_workload import MarketWorkload
 from .record import Recorder, read_events
 from .risk_desk import RiskDesk
 from .workload import INITIAL_BALANCE, Workload
@@ -86,12 +87,14 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
     addresses = [node["address"] for node in cluster.get_nodes("gateway")][:arguments.gateway_count]
     engine_count = len({node["id"] for node in cluster.get_nodes("engine")})
     workload = Workload(desk, recorder, addresses, engine_count, ACCOUNT_PAIR_COUNT)
+    market = MarketWorkload(cluster, recorder, addresses, engine_count)
     injector = FaultInjector(cluster, recorder, addresses, workload.idle_login, generator.random())
     fault_names = arguments.fault or list(injector.faults)
     if not injector.faults.keys() >= set(fault_names):
         sys.exit(f"--fault must be one of: {', '.join(injector.faults)}")
     stop_event = threading.Event()
-    with ThreadPoolExecutor(3 * ACCOUNT_PAIR_COUNT + 2) as executor:
+    thread_count = 3 * ACCOUNT_PAIR_COUNT + 2 + len(market.logins) + engine_count
+    with ThreadPoolExecutor(thread_count) as executor:
         futures = [executor.submit(workload.run_sessions, logins, generator.random(), stop_event)
                    for logins in workload.login_groups]
         futures += [executor.submit(desk.run_workload, account_id, INITIAL_BALANCE,
@@ -101,6 +104,10 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
         futures.append(executor.submit(desk.run_controls, workload.account_ids[:-1],
                                        workload.symbols, workload.firm_name, generator.random(),
                                        stop_event))
+        futures += [executor.submit(market.run_trader, login, generator.random(), stop_event)
+                    for login in market.logins]
+        futures += [executor.submit(market.run_phases, symbol, generator.random(), stop_event)
+                    for symbol in market.symbols]
         if arguments.rate:
             futures.append(executor.submit(run_background_load, arguments, cluster, recorder))
         try:
@@ -120,6 +127,7 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
         list(executor.map(lambda account: desk.export_trades(account, workload.start_sequence),
                           workload.account_ids))
         list(executor.map(desk.export_audit_record, workload.account_ids))
+        market.settle_accounts()
     if not arguments.config:
         injector.record_crashes()
 

@@ -1,7 +1,7 @@
 """Runs every check on a record."""
 
-from . import (balance_checks, cancel_checks, control_checks, login_checks, order_checks,
-               ownership_checks, recovery_checks)
+from . import (balance_checks, cancel_checks, control_checks, login_checks, market_checks,
+               order_checks, ownership_checks, recovery_checks)
 from .history import History
 from .record import Event
 
@@ -43,4 +43,5 @@ def check_events(events: list[Event]) -> History:
         if order_checks.check_reports_have_requests(history, account):
             for check in ACCOUNT_CHECKS:
                 check(history, account)
+    market_checks.check_market(history, events)
     return history

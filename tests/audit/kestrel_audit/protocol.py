@@ -6,6 +6,7 @@ from enum import IntEnum
 
 DAY = "0"
 IMMEDIATE_OR_CANCEL = "3"
+MARKET_PRICE = 2_000_000_000
 INVALID_ORDER_ID = 0x10B
 UNAVAILABLE = 0x100
 
@@ -13,6 +14,8 @@ Cursor = dict[int, int]  # Execution count by engine id.
 
 
 class Tag(IntEnum):
+    MINIMUM_QUANTITY = 3
+    POST_ONLY = 12
     ACCOUNT_INDEX = 28
     RESTATED = 100
     EXECUTION_CURSOR = 102
@@ -41,6 +44,9 @@ class Request:
     time_in_force: str = DAY
     cursor: list[int] = field(default_factory=list)  # Indexed by engine id.
     has_balance_query: bool = False  # Only for restate.
+    is_post_only: bool = False  # These three are only for enter.
+    minimum_quantity: int = 0
+    cross: str = "N"
 
 
 @dataclass
@@ -129,7 +135,12 @@ def encode_request(request: Request) -> bytes:
     if request.kind == "enter":
         body = struct.pack(">cIcI8sQc18s", b"O", request.order_id, request.side.encode(),
                            request.quantity, symbol, request.price, time_in_force,
-                           b"YANN".ljust(18))
+                           f"YAN{request.cross}".ljust(18).encode())
+        if request.is_post_only:
+            options += encode_option(Tag.POST_ONLY, b"P")
+        if request.minimum_quantity:
+            options += encode_option(Tag.MINIMUM_QUANTITY,
+                                     request.minimum_quantity.to_bytes(4, "big"))
     elif request.kind == "replace":
         body = struct.pack(">cIIIQc16s", b"U", request.original_id, request.order_id,
                            request.quantity, request.price, time_in_force, b"YN".ljust(16))

@@ -4,6 +4,7 @@ An action is recorded before it starts and an observation after it is made. So i
 has a lower index than an action, it happened first. Only check_early_rejects needs a clock.
 """
 
+import copy
 import json
 import threading
 import time
@@ -17,9 +18,16 @@ class Recorder:
     def __init__(self, path: Path) -> None:
         self._file = path.open("w", buffering=1)
         self._lock = threading.Lock()
+        self._prefix = ""
+
+    def add_prefix(self, prefix: str) -> "Recorder":
+        """Return a recorder for the same file, whose event types start with `prefix`."""
+        recorder = copy.copy(self)
+        recorder._prefix = prefix
+        return recorder
 
     def add_event(self, event_type: str, **fields: Any) -> None:
-        line = json.dumps({"type": event_type, "time": time.time(), **fields})
+        line = json.dumps({"type": self._prefix + event_type, "time": time.time(), **fields})
         with self._lock:
             self._file.write(line + "\n")
 

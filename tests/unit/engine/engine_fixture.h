@@ -106,6 +106,8 @@ class EngineTest : public testing::Test {
         return "replaced";
       case Outcome::kExecuted:
         return fmt::format("executed@{}", response.get_price());
+      case Outcome::kReserved:
+        return fmt::format("reserved@{}", response.get_price());
       case Outcome::kCanceled:
         return fmt::format("canceled:{}", static_cast<char>(+response.code));
       case Outcome::kRejected:

@@ -22,7 +22,10 @@ ReplaceRequest make_replace(std::uint32_t order_id, std::uint32_t original_id) {
 TEST_F(EngineTest, EveryUnsupportedPolicyIsRejectedAndReleasesItsReservation) {
   send_message(make_order(0, 1, Side::kBuy, 1, 100));
   take_responses();
-  const std::set<std::uint32_t> supported_bits{0x02, 0x20, 0x40, 0x41, 0x42};
+  std::set<std::uint32_t> supported_bits{0x02, 0x20, 0x40, 0x41, 0x42};
+  for (const std::uint32_t cross : {0x08, 0x10, 0x18}) {
+    supported_bits.insert({cross, cross | 0x01, cross | 0x40, cross | 0x41});
+  }
   for (std::uint32_t bits = 2; bits <= UINT8_MAX; ++bits) {
     if (supported_bits.contains(bits)) {
       continue;

@@ -1,0 +1,325 @@
+#include "engine/auctioneer.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "wire/ouch_messages.h"
+
+namespace kestrel {
+namespace {
+
+constexpr int kLevelsPerUnit = 8;
+constexpr int kUnitsPerStep = 4;
+constexpr Duration kImbalanceInterval = 1s;
+constexpr Duration kCongestionRetryInterval = 10ms;
+
+int count_units(const CrossPlan& plan) {
+  return 1 + static_cast<int>(plan.visited_level_count / kLevelsPerUnit);
+}
+
+char get_imbalance_direction(const CrossPlan& plan) {
+  if (plan.quantity == 0) {
+    return 'O';
+  }
+  if (plan.imbalance == 0) {
+    return 'N';
+  }
+  return plan.imbalance > 0 ? 'B' : 'S';
+}
+
+std::uint32_t get_indicative_price(const CrossPlan& plan) {
+  return plan.quantity > 0 ? to_underlying(plan.price) : 0;
+}
+
+}  // namespace
+
+Duration compute_call_extension(Duration duration, LogTime log_time) {
+  const std::int64_t seed = log_time.time_since_epoch().count();
+  return Duration{XXH3_64bits(&seed, sizeof(seed)) % (duration.count() / 10 + 1)};
+}
+
+Auctioneer::Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
+                       AuctionBook& book, CrossExecutor& crosses, Matcher& matcher,
+                       FeedWriter& feed, ChannelTable& channels, StepQueue& steps,
+                       const EntryTime& time)
+    : market_{market},
+      statuses_{statuses},
+      book_{book},
+      crosses_{crosses},
+      matcher_{matcher},
+      feed_{feed},
+      channels_{channels},
+      steps_{steps},
+      time_{time},
+      auction_count_{context.metrics.add_counter("engine_auctions_total", "Auctions completed")},
+      volatility_call_count_{context.metrics.add_counter(
+          "engine_volatility_calls_total", "Calls that a volatility band has started")} {}
+
+void Auctioneer::start_call(InstrumentId instrument_id, CrossType cross, Duration duration) {
+  InstrumentStatus status = statuses_.get_status(instrument_id);
+  if (cross != CrossType::kNone) {
+    status.cross = cross;
+  } else if (status.phase != TradingPhase::kCall) {
+    status.cross = market_.is_open() && statuses_.has_traded_today(instrument_id)
+                       ? CrossType::kReopening
+                       : CrossType::kOpening;
+  }
+  status.is_volatility_call = false;
+  begin_call(status, duration);
+}
+
+void Auctioneer::start_volatility_call(InstrumentId instrument_id, PriceRange band) {
+  const Price anchor_price = statuses_.get_anchor_price(instrument_id);
+  InstrumentStatus status = statuses_.get_status(instrument_id);
+  status.cross = CrossType::kReopening;
+  status.is_volatility_call = true;
+  begin_call(status, statuses_.get_rules(instrument_id).volatility_call_ms * 1ms);
+  feed_.write_message(instrument_id,
+                      itch::AuctionCollar{.symbol = feed_.get_symbol(instrument_id),
+                                          .reference_price = to_underlying(anchor_price),
+                                          .upper_price = to_underlying(band.upper),
+                                          .lower_price = to_underlying(band.lower)});
+  volatility_call_count_.add();
+}
+
+void Auctioneer::begin_call(InstrumentStatus status, Duration duration) {
+  status.phase = TradingPhase::kCall;
+  statuses_.set_status(status);
+  Call& call = calls_[status.instrument_id];
+  call = {.duration = duration, .due_time = call.due_time};
+  book_.start_count(status.instrument_id);
+  schedule_call(status.instrument_id);
+  update_timer();
+}
+
+void Auctioneer::end_call(InstrumentId instrument_id) {
+  InstrumentStatus status = statuses_.get_status(instrument_id);
+  if (status.phase == TradingPhase::kCall && is_running(instrument_id)) {
+    status.phase = TradingPhase::kCrossing;
+    statuses_.set_status(status);
+    set_due_time(instrument_id, time_.wall);
+  }
+}
+
+void Auctioneer::refresh_instrument(InstrumentId instrument_id) {
+  statuses_.refresh_status(instrument_id);
+  if (statuses_.get_status(instrument_id).phase == TradingPhase::kCall) {
+    calls_.try_emplace(instrument_id);  // A call of an earlier generation has only its status.
+    book_.start_count(instrument_id);
+    schedule_call(instrument_id);
+    update_timer();
+  }
+}
+
+void Auctioneer::close_day() {
+  for (const auto& [instrument_id, call] : calls_) {
+    InstrumentStatus status = statuses_.get_status(instrument_id);
+    status.phase = TradingPhase::kClosed;
+    status.cross = CrossType::kNone;
+    status.is_volatility_call = false;
+    statuses_.set_status(status);
+  }
+  clear();
+  book_.clear();
+}
+
+void Auctioneer::start_day() {
+  if (statuses_.is_empty()) {
+    return;
+  }
+  for (const InstrumentId instrument_id : statuses_.list_instruments()) {
+    InstrumentStatus status = statuses_.get_status(instrument_id);
+    if (status.phase == TradingPhase::kClosed) {
+      status.phase = TradingPhase::kContinuous;
+      statuses_.set_status(status);
+    } else if (status.phase == TradingPhase::kCall) {
+      refresh_instrument(instrument_id);
+    }
+  }
+}
+
+void Auctioneer::run_due_work() {
+  steps_.add_step([this, unit_count = kUnitsPerEntry]() mutable {
+    for (const int end = std::max(unit_count - kUnitsPerStep, 0); unit_count > end;) {
+      if (schedule_.empty() || schedule_.begin()->first > time_.wall) {
+        update_timer();
+        return true;
+      }
+      if (channels_.is_congested(make_sequencer_node())) {
+        channels_.set_timer(timer_time_ = time_.wall + kCongestionRetryInterval);
+        return true;
+      }
+      unit_count -= advance_call(schedule_.begin()->second);
+    }
+    if (unit_count > 0) {
+      return false;
+    }
+    if (!schedule_.empty() && schedule_.begin()->first < time_.wall) {
+      set_due_time(schedule_.begin()->second, time_.wall);  // The instruments take turns.
+    }
+    update_timer();
+    return true;
+  });
+}
+
+void Auctioneer::finish_crosses(const TradingScope& scope) {
+  if (calls_.empty()) {
+    return;
+  }
+  for (const InstrumentId instrument_id : statuses_.list_instruments(scope)) {
+    if (statuses_.get_status(instrument_id).phase == TradingPhase::kCrossing) {
+      steps_.add_step([this, instrument_id] {
+        advance_call(instrument_id);
+        update_timer();
+        return !calls_.contains(instrument_id);
+      });
+    }
+  }
+}
+
+void Auctioneer::clear() {
+  calls_.clear();
+  schedule_.clear();
+  update_timer();
+}
+
+void Auctioneer::save_state(CheckpointWriter& checkpoint) const {
+  save_fields(checkpoint, calls_, timer_time_);
+}
+
+void Auctioneer::load_state(Bytes& checkpoint) {
+  load_fields(checkpoint, calls_, timer_time_);
+  schedule_.clear();
+  for (const auto& [instrument_id, call] : calls_) {
+    schedule_.emplace(call.due_time, instrument_id);
+  }
+  channels_.set_timer(timer_time_);
+}
+
+bool Auctioneer::is_running(InstrumentId instrument_id) const {
+  return market_.is_open() && !statuses_.get_status(instrument_id).is_halted;
+}
+
+void Auctioneer::set_due_time(InstrumentId instrument_id, WallTime time) {
+  schedule_.erase({std::exchange(calls_.at(instrument_id).due_time, time), instrument_id});
+  schedule_.emplace(time, instrument_id);
+}
+
+void Auctioneer::schedule_call(InstrumentId instrument_id) {
+  Call& call = calls_.at(instrument_id);
+  if (!is_running(instrument_id)) {
+    call.end_time = WallTime::max();
+    return set_due_time(instrument_id, WallTime::max());
+  }
+  if (call.duration > Duration{} && call.end_time == WallTime::max()) {
+    call.end_time = time_.wall + call.duration + compute_call_extension(call.duration, time_.log);
+  }
+  set_due_time(instrument_id, book_.is_counted(instrument_id)
+                                  ? std::min(call.end_time, call.imbalance_time)
+                                  : std::min(call.due_time, time_.wall));
+}
+
+// Work that is due must not wait for a leader whose clock is behind that of its predecessor.
+void Auctioneer::update_timer() {
+  const WallTime time = schedule_.empty() ? WallTime::max() : schedule_.begin()->first;
+  timer_time_ = time <= time_.wall ? WallTime{} : time;
+  channels_.set_timer(timer_time_);
+}
+
+int Auctioneer::advance_call(InstrumentId instrument_id) {
+  if (crosses_.has_cross(instrument_id)) {
+    if (!crosses_.advance_cross(instrument_id)) {
+      complete_cross(instrument_id);
+    }
+    return 1;
+  }
+  if (book_.count_next_order(instrument_id)) {
+    return 1;
+  }
+  if (statuses_.get_status(instrument_id).phase == TradingPhase::kCrossing) {
+    return start_cross(instrument_id);
+  }
+  Call& call = calls_.at(instrument_id);
+  if (call.end_time <= time_.wall) {
+    end_call(instrument_id);
+    return 1;
+  }
+  int unit_count = 1;
+  if (call.imbalance_time <= time_.wall) {
+    call.imbalance_time = time_.wall + kImbalanceInterval;
+    unit_count = publish_imbalance(instrument_id);
+  }
+  schedule_call(instrument_id);
+  return unit_count;
+}
+
+CrossPlan Auctioneer::plan_cross(InstrumentId instrument_id,
+                                 std::span<const BookLane> lanes) const {
+  const InstrumentRules& rules = market_.get_rules(instrument_id);
+  return book_.plan_cross(
+      instrument_id, lanes,
+      {rules.get_band(), rules.tick_size, statuses_.get_reference_price(instrument_id)});
+}
+
+int Auctioneer::publish_imbalance(InstrumentId instrument_id) {
+  const CrossType cross = statuses_.get_status(instrument_id).cross;
+  const std::span lanes = list_lanes(cross);
+  const CrossPlan near_plan = plan_cross(instrument_id, lanes);
+  const CrossPlan far_plan =
+      plan_cross(instrument_id, lanes.subspan(to_underlying(BookLane::kAuctionOnly)));
+  feed_.write_message(
+      instrument_id,
+      itch::Imbalance{
+          .paired_quantity = near_plan.quantity,
+          .imbalance_quantity = static_cast<std::uint64_t>(
+              near_plan.quantity > 0 ? std::abs(near_plan.imbalance) : 0),
+          .direction = get_imbalance_direction(near_plan),
+          .symbol = feed_.get_symbol(instrument_id),
+          .far_price = get_indicative_price(far_plan),
+          .near_price = get_indicative_price(near_plan),
+          .reference_price = to_underlying(statuses_.get_reference_price(instrument_id)),
+          .cross_type = ouch::get_cross_code(cross)});
+  return count_units(near_plan) + count_units(far_plan);
+}
+
+int Auctioneer::start_cross(InstrumentId instrument_id) {
+  const CrossType cross = statuses_.get_status(instrument_id).cross;
+  const CrossPlan plan = plan_cross(instrument_id, list_lanes(cross));
+  Call& call = calls_.at(instrument_id);
+  call.quantity = plan.quantity;
+  call.price = plan.quantity > 0 ? plan.price : statuses_.get_reference_price(instrument_id);
+  book_.end_count(instrument_id);
+  crosses_.start_cross(instrument_id, cross, plan);
+  return count_units(plan);
+}
+
+void Auctioneer::complete_cross(InstrumentId instrument_id) {
+  const Call call = calls_.extract(instrument_id).mapped();
+  schedule_.erase({call.due_time, instrument_id});
+  book_.end_count(instrument_id);
+  InstrumentStatus status = statuses_.get_status(instrument_id);
+  feed_.write_message(
+      instrument_id,
+      itch::CrossTrade{
+          .quantity = call.quantity,
+          .symbol = feed_.get_symbol(instrument_id),
+          .price = to_underlying(call.price),
+          .match_number = call.quantity > 0 ? to_underlying(matcher_.get_last_match_number()) : 0,
+          .cross_type = ouch::get_cross_code(status.cross)});
+  status.phase = TradingPhase::kContinuous;
+  if (std::exchange(status.cross, CrossType::kNone) == CrossType::kClosing) {
+    status.phase = TradingPhase::kClosed;
+    status.closing_price = call.price;
+    status.closing_day = market_.get_day_number();
+  }
+  status.is_volatility_call = false;
+  status.auction_quantity = call.quantity;
+  status.auction_price = call.price;
+  ++status.auction_count;
+  statuses_.set_status(status);
+  auction_count_.add();
+}
+
+}  // namespace kestrel

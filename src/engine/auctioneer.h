@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "engine/cross_executor.h"
+#include "engine/status_table.h"
+
+namespace kestrel {
+
+/// Returns by how much a timed call outlasts `duration`: up to a tenth. Clients do not see the
+/// nanoseconds of `log_time`, so they cannot place an order at the last moment.
+[[nodiscard]] Duration compute_call_extension(Duration duration, LogTime log_time);
+
+/// Takes instruments from a call through its auction to the next phase, and publishes imbalances.
+///
+/// A log entry does a bounded amount of this work. The leader logs a timer entry whenever more is
+/// due, so every replica does the same work at the same position.
+class Auctioneer {
+ public:
+  /// A unit is one order, one match, or kLevelsPerUnit prices. The value decides replicated
+  /// outcomes, so it belongs to the rule version.
+  static constexpr int kUnitsPerEntry = 2048;
+
+  Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
+             AuctionBook& book, CrossExecutor& crosses, Matcher& matcher, FeedWriter& feed,
+             ChannelTable& channels, StepQueue& steps, const EntryTime& time);
+
+  /// Starts a call, or changes the one in progress. With a `duration` of 0, it lasts until
+  /// end_call. The instrument is not crossing.
+  void start_call(InstrumentId instrument_id, CrossType cross, Duration duration);
+  /// `band` is the volatility band that a match would have left.
+  void start_volatility_call(InstrumentId instrument_id, PriceRange band);
+  /// Does nothing unless the instrument is in a call, on an open day and without a halt.
+  void end_call(InstrumentId instrument_id);
+  /// Applies a change of a halt or of the trading day. A halt suspends a call, whose duration then
+  /// starts again.
+  void refresh_instrument(InstrumentId instrument_id);
+  /// Closes the instruments in a call. No order rests.
+  void close_day();
+  void start_day();
+
+  /// Adds a step for one entry's share of the work that is due.
+  void run_due_work();
+  /// Adds steps that complete the auctions of `scope`, whatever their size.
+  void finish_crosses(const TradingScope& scope);
+
+  [[nodiscard]] bool is_empty() const { return calls_.empty(); }
+  void clear();
+  void save_state(CheckpointWriter& checkpoint) const;
+  void load_state(Bytes& checkpoint);
+
+ private:
+  /// Of an instrument in the phase kCall or kCrossing.
+  struct Call {
+    Duration duration{};
+    WallTime end_time = WallTime::max();
+    WallTime imbalance_time;              // Of the next message.
+    WallTime due_time = WallTime::max();  // Of its next work.
+    std::uint64_t quantity = 0;           // These two are set when the auction is priced.
+    Price price{};
+    std::uint32_t padding = 0;
+  };
+
+  void begin_call(InstrumentStatus status, Duration duration);
+  [[nodiscard]] bool is_running(InstrumentId instrument_id) const;
+  void set_due_time(InstrumentId instrument_id, WallTime time);
+  void schedule_call(InstrumentId instrument_id);
+  void update_timer();
+  /// Does the instrument's next work. Returns its number of units.
+  int advance_call(InstrumentId instrument_id);
+  [[nodiscard]] CrossPlan plan_cross(InstrumentId instrument_id,
+                                     std::span<const BookLane> lanes) const;
+  int publish_imbalance(InstrumentId instrument_id);
+  int start_cross(InstrumentId instrument_id);
+  void complete_cross(InstrumentId instrument_id);
+
+  const MarketTable& market_;
+  StatusTable& statuses_;
+  AuctionBook& book_;
+  CrossExecutor& crosses_;
+  Matcher& matcher_;
+  FeedWriter& feed_;
+  ChannelTable& channels_;
+  StepQueue& steps_;
+  const EntryTime& time_;  // Of the log entry that is being applied.
+  Metric& auction_count_;
+  Metric& volatility_call_count_;
+
+  std::map<InstrumentId, Call> calls_;
+  WallTime timer_time_ = WallTime::max();
+  std::set<std::pair<WallTime, InstrumentId>> schedule_;  // Derived: each call's `due_time`.
+};
+
+}  // namespace kestrel

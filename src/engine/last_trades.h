@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "core/money.h"
+#include "core/serialization.h"
+
+namespace kestrel {
+
+/// Each instrument's newest trade.
+class LastTrades {
+ public:
+  struct Trade {
+    Price price{};  // 0 for none.
+    std::uint32_t day_number = 0;
+  };
+
+  /// Trades are recorded on `day_number`, unless it is 0: earlier rule versions lack this state.
+  void set_day_number(std::uint32_t day_number) { day_number_ = day_number; }
+
+  void record_trade(InstrumentId instrument_id, Price price) {
+    const std::size_t index = to_underlying(instrument_id);
+    if (index >= trades_.size()) [[unlikely]] {
+      if (day_number_ == 0) {
+        return;
+      }
+      trades_.resize(index + 1);
+    }
+    trades_[index] = {price, day_number_};
+  }
+
+  [[nodiscard]] Trade get_trade(InstrumentId instrument_id) const {
+    const std::size_t index = to_underlying(instrument_id);
+    return index < trades_.size() ? trades_[index] : Trade{};
+  }
+
+  [[nodiscard]] bool is_empty() const { return trades_.empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, trades_); }
+  void load_state(Bytes& checkpoint) { load_field(checkpoint, trades_); }
+
+ private:
+  std::vector<Trade> trades_;  // Indexed by InstrumentId.
+  std::uint32_t day_number_ = 0;
+};
+
+}  // namespace kestrel

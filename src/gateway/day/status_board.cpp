@@ -1,0 +1,68 @@
+#include "gateway/day/status_board.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::gateway {
+namespace {
+
+using enum ouch::TradingState;
+
+// A halt is announced as soon as this gateway enforces it, and its end once the engine has applied
+// it.
+ouch::TradingStatus convert_status(const Instrument& instrument, const InstrumentStatus& status) {
+  ouch::TradingStatus report{.symbol = instrument.symbol,
+                             .auction_price = to_underlying(status.auction_price)};
+  if (instrument.is_halted || status.is_halted) {
+    report.state = kHalted;
+  } else if (status.phase == TradingPhase::kClosed) {
+    report.state = kClosed;
+    report.auction_price = to_underlying(status.closing_price);
+  } else if (status.phase != TradingPhase::kContinuous) {
+    report.state = status.is_volatility_call ? kVolatilityCall : kCall;
+    report.cross = ouch::get_cross_code(status.cross);
+  }
+  return report;
+}
+
+}  // namespace
+
+StatusBoard::StatusBoard(const ReferenceData& data) : data_{data} {
+  for (const Instrument& instrument : data.get_instruments()) {
+    update_status(instrument.id);
+  }
+}
+
+std::optional<ouch::TradingStatus> StatusBoard::on_event(const StreamEvent& event) {
+  if (event.type == EventType::kInstrumentChanged) {
+    return update_status(event.get_body<Instrument>().id);
+  }
+  if (event.type == EventType::kInstrumentStatus) {
+    return update_status(event.get_body<InstrumentStatus>().instrument_id);
+  }
+  return std::nullopt;
+}
+
+std::vector<ouch::TradingStatus> StatusBoard::list_statuses() const {
+  std::vector<ouch::TradingStatus> statuses;
+  std::ranges::copy_if(statuses_, std::back_inserter(statuses),
+                       [](const ouch::TradingStatus& status) { return status.state != kTrading; });
+  statuses.emplace_back();
+  return statuses;
+}
+
+std::optional<ouch::TradingStatus> StatusBoard::update_status(InstrumentId instrument_id) {
+  const Instrument* const instrument = data_.find_instrument(instrument_id);
+  if (instrument == nullptr || instrument->tick_size == Price{}) {
+    return std::nullopt;  // After a compaction, the instrument's own event can follow its status.
+  }
+  statuses_.resize(std::max<std::size_t>(statuses_.size(), to_underlying(instrument_id) + 1));
+  const ouch::TradingStatus status =
+      convert_status(*instrument, data_.get_trading_data().get_status(instrument_id));
+  const ouch::TradingStatus previous =
+      std::exchange(statuses_[to_underlying(instrument_id)], status);
+  const bool is_changed = status.state != previous.state || status.cross != previous.cross;
+  return is_changed ? std::optional{status} : std::nullopt;
+}
+
+}  // namespace kestrel::gateway

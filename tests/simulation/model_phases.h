@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "core/reference_data.h"
+#include "core/time.h"
+#include "wire/execution_policy.h"
+#include "wire/trading_rule_table.h"
+
+namespace kestrel::simulation {
+
+/// The halts, calls and volatility bands of one ModelEngine. Its auctions are too small to outlast
+/// a log entry, so no instrument is ever crossing between two entries.
+class ModelPhases {
+ public:
+  /// `instruments` and `time` are the engine's, and stay current.
+  ModelPhases(EngineId engine_id, const std::map<InstrumentId, Instrument>& instruments,
+              const EntryTime& time)
+      : engine_id_{engine_id}, instruments_{instruments}, time_{time} {}
+
+  void apply_action(const TradingAction& action);
+  void change_rules(const TradingRulesChange& change) { rules_.apply_change(change); }
+  void set_market_open(bool is_open);
+  /// Follows each command.
+  void update_instruments();
+
+  [[nodiscard]] bool accepts_order(InstrumentId instrument_id, Price price, ExecutionPolicy policy);
+  [[nodiscard]] CrossType get_cross(InstrumentId instrument_id) {
+    return states_[instrument_id].cross;
+  }
+  [[nodiscard]] std::int64_t get_collar_bps(InstrumentId instrument_id) const {
+    return rules_.get_rules(instrument_id).market_collar_bps;
+  }
+  [[nodiscard]] std::int64_t get_reference_price(InstrumentId instrument_id);
+  /// Returns the lowest and highest price of a continuous match, for an order that has a maker.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> update_volatility_band(
+      InstrumentId instrument_id);
+  void record_trade(InstrumentId instrument_id, std::int64_t price);
+  void start_volatility_call(InstrumentId instrument_id);
+
+  /// Returns the instruments whose auction is due, by id. Each needs an end_call.
+  [[nodiscard]] std::vector<InstrumentId> list_due_auctions() const;
+  void end_call(InstrumentId instrument_id);
+
+ private:
+  struct State {
+    CrossType cross{};  // Of the call in progress.
+    bool is_closed = false;
+    bool is_halted = false;
+    Duration duration{};
+    WallTime end_time = WallTime::max();
+    TradingRules rules = kDefaultTradingRules;
+    std::int64_t last_price = 0;
+    bool has_traded_today = false;
+    std::int64_t anchor_price = 0;
+    WallTime anchor_time;
+  };
+
+  [[nodiscard]] bool is_running(const State& state) const {
+    return is_market_open_ && !state.is_halted;
+  }
+
+  EngineId engine_id_;
+  const std::map<InstrumentId, Instrument>& instruments_;
+  const EntryTime& time_;
+  bool is_market_open_ = true;
+  bool is_market_halted_ = false;
+  TradingRuleTable rules_;
+  std::map<InstrumentId, State> states_;
+};
+
+}  // namespace kestrel::simulation
