@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -38,10 +39,12 @@ class PositionTable {
     const auto entry = positions_.find(instrument_id);
     return entry == positions_.end() ? Position{} : entry->second;
   }
-  [[nodiscard]] const std::map<InstrumentId, Position>& get_positions() const { return positions_; }
+  [[nodiscard]] std::map<InstrumentId, Position> list_positions() const {
+    return {positions_.begin(), positions_.end()};
+  }
 
  private:
-  std::map<InstrumentId, Position> positions_;
+  boost::unordered_flat_map<InstrumentId, Position> positions_;
 };
 
 /// Returns the valid sequences of `range`: one range for each generation that has any, ascending.

@@ -56,8 +56,12 @@ std::vector<GenesisEvent> RiskSettings::list_genesis_events() const {
       add_event(EventType::kInstrumentLimitsSet, limits);
     }
   }
-  for (const auto& [key, limit] : position_limits_) {
-    add_event(EventType::kPositionLimitSet, limit);
+  // Every host must derive the same genesis.
+  for (const auto& [account_id, limits] :
+       std::map(position_limits_.begin(), position_limits_.end())) {
+    for (const PositionLimit& limit : limits) {
+      add_event(EventType::kPositionLimitSet, limit);
+    }
   }
   for (const auto& [account_id, amount] : next_balances_) {
     add_event(EventType::kNextBalanceSet,
@@ -76,26 +80,30 @@ const Firm* RiskSettings::find_firm(const FirmName& name) const {
 }
 
 bool RiskSettings::has_position_limits(AccountId account_id) const {
-  const auto entry = position_limits_.lower_bound({account_id, InstrumentId{}});
-  return entry != position_limits_.end() && entry->first.first == account_id;
+  return position_limits_.contains(account_id);
 }
 
 const PositionLimit* RiskSettings::find_position_limit(AccountId account_id,
                                                        InstrumentId instrument_id) const {
-  auto entry = position_limits_.find({account_id, instrument_id});
+  const auto entry = position_limits_.find(account_id);
   if (entry == position_limits_.end()) {
-    entry = position_limits_.find({account_id, kNoInstrument});
+    return nullptr;
   }
-  return entry == position_limits_.end() ? nullptr : &entry->second;
+  const auto& limits = entry->second;
+  const auto limit =
+      std::ranges::lower_bound(limits, instrument_id, {}, &PositionLimit::instrument_id);
+  if (limit != limits.end() && limit->instrument_id == instrument_id) {
+    return &*limit;
+  }
+  return limits.back().instrument_id == kNoInstrument ? &limits.back() : nullptr;
 }
 
 std::vector<PositionLimit> RiskSettings::list_position_limits(AccountId account_id) const {
-  std::vector<PositionLimit> limits;
-  for (auto entry = position_limits_.lower_bound({account_id, InstrumentId{}});
-       entry != position_limits_.end() && entry->first.first == account_id; ++entry) {
-    limits.push_back(entry->second);
+  const auto entry = position_limits_.find(account_id);
+  if (entry == position_limits_.end()) {
+    return {};
   }
-  return limits;
+  return {entry->second.begin(), entry->second.end()};
 }
 
 std::optional<Money> RiskSettings::find_next_balance(AccountId account_id) const {
@@ -133,10 +141,16 @@ void RiskSettings::set_instrument_limits(const InstrumentLimits& limits) {
 }
 
 void RiskSettings::set_position_limit(const PositionLimit& limit) {
-  if (limit.is_removal()) {
-    position_limits_.erase({limit.account_id, limit.instrument_id});
-  } else {
-    position_limits_[{limit.account_id, limit.instrument_id}] = limit;
+  auto& limits = position_limits_[limit.account_id];
+  auto next =
+      std::ranges::lower_bound(limits, limit.instrument_id, {}, &PositionLimit::instrument_id);
+  if (next != limits.end() && next->instrument_id == limit.instrument_id) {
+    next = limits.erase(next);
+  }
+  if (!limit.is_removal()) {
+    limits.insert(next, limit);
+  } else if (limits.empty()) {
+    position_limits_.erase(limit.account_id);
   }
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "stream/account_ledger.h"
@@ -63,7 +64,9 @@ class RiskSettings {
   std::vector<Firm> firms_;
   std::map<FirmName, FirmId> firm_ids_;
   std::vector<InstrumentLimits> instrument_limits_;  // By id, through the last that has a limit.
-  std::map<std::pair<AccountId, InstrumentId>, PositionLimit> position_limits_;
+  /// No list is empty. Each ascends by instrument, so a limit of all instruments is last.
+  boost::unordered_flat_map<AccountId, boost::container::small_vector<PositionLimit, 1>>
+      position_limits_;
   AmountMap next_balances_;
   AmountMap retained_credits_;
 };

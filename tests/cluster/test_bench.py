@@ -75,6 +75,13 @@ def test_stress_is_checked_and_reported_apart_from_bystanders(options):
     assert bystanders["disconnect_count"] == 0
 
 
+def test_net_workload_reaches_balances_and_is_fully_checked():
+    report = run_bench("--workload", "net", "--rate", 4000, "--duration", 4, "--warmup", 0.5,
+                       "--seed", 1)
+    assert report["rejected_by_reason"]["insufficient_balance"] > 0
+    assert report["check"]["skipped_check_count"] == 0
+
+
 def test_noisy_client_floods_although_the_first_account_is_at_its_limit(tmp_path, watch_directory):
     options = ("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, "--noisy-client")
     run_kestrel("bench", "--init", tmp_path, "--set=fault_injection=true", *options)

@@ -186,7 +186,7 @@ ApiResult<Json> show_positions(Call& call) {
   KESTREL_RETURN_IF_ERROR(table);
   Json rows = Json::array();
   const auto add_rows = [&](const ReferenceData& data) {
-    for (const auto& [instrument_id, position] : table->get_positions()) {
+    for (const auto& [instrument_id, position] : table->list_positions()) {
       rows.push_back({{"symbol", trim_text(data.find_instrument(instrument_id)->symbol)},
                       {"position", position.get_net_quantity()},
                       {"bought", position.bought_quantity},

@@ -1,6 +1,7 @@
 #include "gateway/risk/day_positions.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace kestrel::gateway {
@@ -39,12 +40,22 @@ void DayPositions::on_live_event(const StreamEvent& event) {
 }
 
 std::optional<Position> DayPositions::find_fenced_position(const Instrument& instrument,
-                                                           std::uint32_t day_number) const {
-  const std::size_t index = to_underlying(instrument.engine_id);
-  const FenceReply& reply = fence_replies_.at(index);
-  if (state_ != State::kLoaded ||
-      (reply.day_number == day_number && fenced_counts_[index] < reply.day_execution_count)) {
+                                                           std::uint32_t day_number) {
+  const auto is_complete = [&](std::size_t engine_index) {
+    const FenceReply& reply = fence_replies_[engine_index];
+    return reply.day_number != day_number ||
+           fenced_counts_[engine_index] >= reply.day_execution_count;
+  };
+  if (state_ != State::kLoaded) {
     return std::nullopt;
+  }
+  if (!fence_replies_.empty()) [[unlikely]] {
+    if (!is_complete(to_underlying(instrument.engine_id))) {
+      return std::nullopt;
+    }
+    if (std::ranges::all_of(std::views::iota(std::size_t{0}, fence_replies_.size()), is_complete)) {
+      fence_replies_.clear();
+    }
   }
   return fenced_positions_.get_position(instrument.id);
 }

@@ -23,7 +23,7 @@ class DayPositions {
     kUnavailable,  // The journal lacks a part of the day. The next day ends this state.
   };
 
-  /// `fence_replies` is indexed by engine, or empty if get_fenced_position is not needed.
+  /// `fence_replies` is indexed by engine, or empty if find_fenced_position is not needed.
   explicit DayPositions(std::vector<FenceReply> fence_replies = {})
       : fence_replies_{std::move(fence_replies)}, fenced_counts_(fence_replies_.size()) {}
   DayPositions(const DayPositions&) = delete;
@@ -45,7 +45,7 @@ class DayPositions {
   /// Returns what the executions before the engine's fence reply add up to on day `day_number`, or
   /// std::nullopt until the stream has delivered them all.
   [[nodiscard]] std::optional<Position> find_fenced_position(const Instrument& instrument,
-                                                             std::uint32_t day_number) const;
+                                                             std::uint32_t day_number);
 
  private:
   void load_next_page();
@@ -54,9 +54,10 @@ class DayPositions {
   void apply_event(const StreamEvent& event);
 
   State state_ = State::kUnloaded;
-  std::vector<FenceReply> fence_replies_;
   PositionTable positions_;
   PositionTable fenced_positions_;
+  /// Emptied once the stream has delivered every execution that precedes them.
+  std::vector<FenceReply> fence_replies_;
   std::vector<std::uint64_t> fenced_counts_;  // By engine: this generation's reports in them.
 
   StreamSubscriber* stream_ = nullptr;
