@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sequencer/admin_validation.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel {
@@ -32,11 +33,14 @@ void ActionTimes::on_view_started(const ViewGap& gap) {
 }
 
 bool ActionTimes::is_superseded(const AdminRequest& request, LogTime issue_time) const {
-  return !is_kill(request.event) &&
-         std::ranges::any_of(list_settings(request), [&](const Setting& setting) {
-           const auto entry = times_.find(setting);
-           return issue_time <= (entry == times_.end() ? dropped_time_ : entry->second);
-         });
+  std::vector<Setting> settings = list_settings(request);
+  if (request.event.type == kBalanceSet || request.event.type == kNextBalanceSet) {
+    settings.push_back({.type = kMarketOpenType});
+  }
+  return !is_kill(request.event) && std::ranges::any_of(settings, [&](const Setting& setting) {
+    const auto entry = times_.find(setting);
+    return issue_time <= (entry == times_.end() ? dropped_time_ : entry->second);
+  });
 }
 
 void ActionTimes::record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
@@ -47,13 +51,32 @@ void ActionTimes::record_action(const AdminRequest& request, LogTime issue_time,
           ? now
           : clock_.find_latest_time(std::min(issue_time, now - uncertainty) + uncertainty);
   for (const Setting& setting : list_settings(request)) {
-    settings_by_time_.erase({std::exchange(times_[setting], time), setting});
-    settings_by_time_.emplace(time, setting);
+    set_time(setting, time);
   }
+  if (is_market_open(request.event)) {
+    set_time({.type = kMarketOpenType}, time);
+  }
+}
+
+void ActionTimes::record_transfer(const StreamEvent& transfer, LogTime entry_time) {
+  if (clock_.is_unused()) {
+    return;  // No issue time exists yet, as in the logs of releases before 0.4.0.
+  }
+  const LogTime now = read_clock(entry_time);
+  set_time({.subject = to_underlying(transfer.account_id), .type = kBalanceSet}, now);
+  if (const auto move = transfer.get_body<CreditMove>();
+      transfer.type == kWithdrawal && move.has_recipient) {
+    set_time({.subject = to_underlying(move.recipient_id), .type = kBalanceSet}, now);
+  }
+}
+
+void ActionTimes::set_time(const Setting& setting, LogTime time) {
+  settings_by_time_.erase({std::exchange(times_[setting], time), setting});
+  settings_by_time_.emplace(time, setting);
   while (times_.size() > kCapacity) {
-    const auto [oldest_time, setting] =
+    const auto [oldest_time, oldest_setting] =
         settings_by_time_.extract(settings_by_time_.begin()).value();
-    times_.erase(setting);
+    times_.erase(oldest_setting);
     dropped_time_ = std::max(dropped_time_, oldest_time);
   }
 }

@@ -32,6 +32,9 @@ class ActionTimes {
   /// as issued now, so it supersedes all that are in flight.
   void record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
                      Duration uncertainty = {});
+  /// `transfer` is a deposit, withdrawal or credit move that has committed. It has no issue time,
+  /// so it supersedes every set balance of its accounts that is in flight.
+  void record_transfer(const StreamEvent& transfer, LogTime entry_time);
 
   [[nodiscard]] bool is_empty() const { return clock_.is_unused(); }
   void save_state(CheckpointWriter& checkpoint) const;
@@ -49,7 +52,11 @@ class ActionTimes {
     auto operator<=>(const Setting&) const = default;
   };
 
+  /// The last market open, which has replaced balances by those of the next day.
+  static constexpr EventType kMarketOpenType = EventType::kFilledReset;
+
   [[nodiscard]] static std::vector<Setting> list_settings(const AdminRequest& request);
+  void set_time(const Setting& setting, LogTime time);
 
   unsigned generation_;
   ActionClock clock_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/checkpoint_section.h"
+#include "sequencer/risk_validation.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -82,7 +83,8 @@ void AdminProcessor::resume_request() {
   }
 }
 
-void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision) {
+void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision,
+                                            EntryTime time) {
   const auto withdrawal = withdrawals_.on_decision(gateway, decision);
   if (!withdrawal) {
     return;
@@ -92,6 +94,9 @@ void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDeci
   if (decision.status == kOk) {
     actions_.commit_withdrawal(request, withdrawal->event);
     commands_.reply_when_applied(gateway, request, false);
+  }
+  if (request.status == kOk) {
+    action_times_.record_transfer(withdrawal->event, time.log);
   }
   complete_request(withdrawal->peer, request);
 }
@@ -309,6 +314,14 @@ void AdminProcessor::record_ordered_action() {
   const StreamEvent& event = active_->batch[0].event;
   action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time.log,
                               active_->uncertainty);
+  if (event.type == EventType::kFirmAssigned) {
+    AdminRequest linked_request = active_->batch[0];
+    for (const AccountId account_id : list_linked_accounts(event.account_id, state_)) {
+      linked_request.event.account_id = account_id;
+      action_times_.record_action(linked_request, *active_->issue_time, active_->time.log,
+                                  active_->uncertainty);
+    }
+  }
   if ((event.type == EventType::kAccountKilled &&
        state_.find_ledger(event.account_id)->is_kill_pending) ||
       (event.type == EventType::kMarketChanged && !is_market_open(event))) {
@@ -351,6 +364,9 @@ void AdminProcessor::complete_active_request(RequestStatus status, std::size_t r
   active_->outcome.status = status;
   if (status == kOk && active_->issue_time) {
     record_ordered_action();
+  }
+  if (status == kOk && is_transfer(active_->batch[0].event)) {
+    action_times_.record_transfer(active_->batch[0].event, active_->time.log);
   }
   if (active_->batch[0].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
     active_->outcome.request_date =

@@ -32,7 +32,7 @@ class AdminProcessor {
   [[nodiscard]] bool has_unfinished_request() const { return active_.has_value(); }
   void resume_request();
 
-  void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
+  void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision, EntryTime time);
   void on_command_applied(NodeId engine, Sequence sequence);
   void on_status_report(const InstrumentStatus& status) { actions_.on_status_report(status); }
   void on_usage_report(NodeId engine, const UsageReport& report) {

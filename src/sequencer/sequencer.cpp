@@ -168,7 +168,7 @@ void Sequencer::on_message(NodeId gateway, const TokenAcquireRequest& request) {
 }
 
 void Sequencer::on_message(NodeId gateway, const WithdrawalDecision& decision) {
-  admin_.on_withdrawal_decision(gateway, decision);
+  admin_.on_withdrawal_decision(gateway, decision, command_time_);
 }
 
 void Sequencer::on_message(NodeId /*engine*/, const StatusReport& report) {

@@ -42,6 +42,27 @@ def test_delayed_action_does_not_undo_a_later_one(desk):
                                                "account reinstate 1 --issue-time 12")
 
 
+def test_delayed_action_does_not_undo_an_indirect_change_of_its_setting(desk):
+    desk.run_command("firm create ACME")
+    desk.run_command("login create PAIR 7 8")
+    desk.run_command("account kill 5")
+    desk.end_day()
+    for earlier_command, later_command in [
+        ("account set-balance 1 1000000", "account withdraw 1 900000"),
+        ("account set-balance 2 1000000", "account deposit 2 5"),
+        ("account set-balance 1 100000", "firm move-credit 1 3 100000"),
+        ("account set-balance 4 1000000", "firm move-credit 3 4 100000"),
+        ("account set-balance 5 1000000", "account withdraw 5 900000"),
+        ("account set-firm 7 default", "account set-firm 8 ACME"),
+        ("account set-balance 6 3000000", "day start --day-number 2"),
+    ]:
+        issue_time = desk.fetch_json("action time")["issue_time"]
+        desk.run_command(later_command)
+        desk.expect_refusal("superseded", earlier_command, "--issue-time", issue_time)
+        desk.run_command(earlier_command)
+    desk.expect_refusal("superseded", "account set-balance 6 1 --next-day --issue-time", issue_time)
+
+
 @pytest.mark.parametrize("starts_new_generation", [False, True])
 def test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill(cluster, desk,
                                                                          starts_new_generation):

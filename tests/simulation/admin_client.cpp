@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sequencer/admin_validation.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel::simulation {
@@ -35,13 +36,23 @@ bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) 
          event->body == expected.body;
 }
 
-/// Ignores the instrument and the login, so it is exact only for kill switches and limits.
+/// Returns whether `second` may change what `first` sets. Ignores the instrument and the login, so
+/// it is exact only for kill switches, limits and balances.
 bool may_share_setting(const StreamEvent& first, const StreamEvent& second) {
+  using enum EventType;
+  if (is_market_open(second) && (first.type == kBalanceSet || first.type == kNextBalanceSet)) {
+    return true;
+  }
+  if (first.type == kBalanceSet && is_transfer(second)) {
+    const auto move = second.get_body<CreditMove>();
+    return first.account_id == second.account_id ||
+           (move.has_recipient && first.account_id == move.recipient_id);
+  }
   const auto get_type = [](const StreamEvent& event) {
-    if (event.type == EventType::kTradingAction) {
-      return EventType::kInstrumentChanged;
+    if (event.type == kTradingAction) {
+      return kInstrumentChanged;
     }
-    return event.type == EventType::kAccountReinstated ? EventType::kAccountKilled : event.type;
+    return event.type == kAccountReinstated ? kAccountKilled : event.type;
   };
   return first.account_id == second.account_id && get_type(first) == get_type(second);
 }
