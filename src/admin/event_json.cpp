@@ -175,7 +175,8 @@ Json describe_position_limit(const PositionLimit& limit) {
 }
 
 Json describe_firm(const Firm& firm) {
-  const char* const blocked_state = firm.is_killed ? "killed" : "suspended";
+  const char* const kill_state = firm.is_kill_pending ? "kill_pending" : "killed";
+  const char* const blocked_state = firm.is_killed ? kill_state : "suspended";
   return {{"name", trim_text(firm.name)},
           {"state", firm.is_blocked() ? blocked_state : "active"},
           {"limit", firm.limit == Money{} ? Json() : Json(format_money(firm.limit))},

@@ -60,7 +60,8 @@ struct Firm {
   Flag is_killed = false;
   Flag is_suspended = false;
   std::uint8_t warning_percent = 0;  // Of a balance or of `limit`. 0 selects the default.
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_kill_pending = false;      // Some engine has not confirmed the kill.
+  std::array<std::uint8_t, 2> padding{};
 
   bool operator==(const Firm&) const = default;
 

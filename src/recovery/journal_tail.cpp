@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "wire/event_definitions.h"
 #include "wire/sequencer_messages.h"
 #include "wire/stream_messages.h"
 
@@ -65,7 +66,7 @@ bool is_requested(const StreamEvent& event) {
   }
   return event.type != kTradeReport && event.type != kEpochGranted &&
          event.type != kKillConfirmed && event.type != kCreditRetained &&
-         event.type != kInstrumentStatus;
+         event.type != kInstrumentStatus && !is_firm_action(event, FirmAction::kConfirmKill);
 }
 
 /// Exact for an action whose event has all of its arguments. For another, such as an import, the

@@ -137,7 +137,7 @@ Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) 
   return range.is_empty() ? day_start : range.after;
 }
 
-/// No order survives, so no reservation does, and a day that was closing is closed.
+/// No order survives, so no reservation does, and each kill and close is complete.
 Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
   const ReferenceData& data = state.get_reference_data();
   const RiskSettings& risk = data.get_risk_settings();
@@ -151,6 +151,9 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
   data.get_trading_data().append_genesis_events(genesis.instruments, genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
+  }
+  for (Firm& firm : genesis.firms) {
+    firm.is_kill_pending = false;
   }
   if (genesis.market.phase == MarketPhase::kClosing) {
     genesis.market.phase = MarketPhase::kClosed;

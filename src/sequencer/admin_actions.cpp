@@ -77,10 +77,22 @@ void AdminActions::commit_firm_change(CompletedRequest& request, StreamEvent eve
       }
     }
   }
+  const bool is_first_kill =
+      is_firm_kill && !state_.get_risk_settings().get_firm(change.firm.id).is_killed;
   publish_and_forward(request, event, engines);
   if (is_firm_kill) {
     kill_sequence_ = event.sequence;
   }
+  if (is_first_kill) {
+    pending_kills_.push_back({event.sequence, kNoAccount, change.firm.id});
+  }
+}
+
+void AdminActions::confirm_firm_kill(FirmId firm_id) {
+  Firm firm = state_.get_risk_settings().get_firm(firm_id);
+  firm.is_kill_pending = false;
+  state_.publish_event(
+      make_event(kFirmChanged, kNoAccount, FirmChange{firm, FirmAction::kConfirmKill}));
 }
 
 // An instrument is halted before its orders are canceled, and is in its call before its halt ends.
@@ -201,7 +213,11 @@ std::vector<StreamEvent> AdminActions::on_command_applied(NodeId engine, Sequenc
     publish_event(make_event(kMarketChanged, kNoAccount, market));
   }
   while (!pending_kills_.empty() && commands_.is_confirmed(pending_kills_.front().sequence)) {
-    publish_event({.account_id = pending_kills_.front().account_id, .type = kKillConfirmed});
+    if (const PendingKill& kill = pending_kills_.front(); kill.account_id == kNoAccount) {
+      confirm_firm_kill(kill.firm_id);
+    } else {
+      publish_event({.account_id = kill.account_id, .type = kKillConfirmed});
+    }
     pending_kills_.pop_front();
   }
   return events;

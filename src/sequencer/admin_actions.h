@@ -33,8 +33,8 @@ class AdminActions {
   /// Prepares one account, instrument or balance for a market open. Returns false, and does
   /// nothing, if `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index);
-  /// Returns the events that the confirmation has published: a closed market and confirmed kills.
-  /// Sends no reply.
+  /// Returns the events that the confirmation has published: a closed market and confirmed kills of
+  /// accounts. Sends no reply.
   [[nodiscard]] std::vector<StreamEvent> on_command_applied(NodeId engine, Sequence sequence);
 
   void on_usage_report(NodeId engine, const UsageReport& report) {
@@ -56,8 +56,9 @@ class AdminActions {
  private:
   struct PendingKill {
     Sequence sequence{};
-    AccountId account_id{};
-    std::uint32_t padding = 0;
+    AccountId account_id{};  // kNoAccount for the kill of `firm_id`.
+    FirmId firm_id{};
+    std::uint16_t padding = 0;
   };
 
   void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
@@ -66,6 +67,7 @@ class AdminActions {
   void send_market_controls(EngineMask engines);
   void on_kill_published(const StreamEvent& event);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);
+  void confirm_firm_kill(FirmId firm_id);
   void assign_linked_accounts(const StreamEvent& event);
   [[nodiscard]] bool apply_next_balance();
   void disable_accounts(CompletedRequest& request, const Username& username);
@@ -77,7 +79,7 @@ class AdminActions {
   PendingWithdrawals& withdrawals_;
   Sequence market_sequence_{};             // Of the request that last changed the market phase.
   Sequence kill_sequence_{};               // Of the newest kill of any account or firm.
-  std::deque<PendingKill> pending_kills_;  // Those that lack a kKillConfirmed, oldest first.
+  std::deque<PendingKill> pending_kills_;  // Those that lack a confirmation, oldest first.
   RetainedCredits retained_credits_;
 };
 

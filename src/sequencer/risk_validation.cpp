@@ -86,11 +86,14 @@ RequestStatus apply_firm_action(Firm& firm, const FirmChange& request) {
       firm.is_suspended = true;
       return kOk;
     case FirmAction::kKill:
+      firm.is_kill_pending = firm.is_kill_pending || !firm.is_killed;
       firm.is_killed = true;
       return kOk;
     case FirmAction::kReinstate:
       firm.is_killed = firm.is_suspended = false;
       return kOk;
+    case FirmAction::kConfirmKill:
+      break;
   }
   return kInvalidArgument;
 }

@@ -155,6 +155,7 @@ enum class FirmAction : std::uint8_t {
   kSuspend,
   kKill,
   kReinstate,
+  kConfirmKill,  // Only in an event: every engine has applied the kill.
 };
 
 /// A request has the name, and the fields that `action` sets. An event has the whole firm.

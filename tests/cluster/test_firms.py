@@ -5,6 +5,7 @@ import pytest
 from kestrel_client import Canceled, RejectReason
 from kestrel_client.messages import CancelOrder
 from support.cluster import kill_nodes
+from support.recovery import start_new_generation
 from support.session import SYMBOLS, open_session
 from support.waiting import wait_for_value
 
@@ -133,6 +134,23 @@ def test_suspension_keeps_orders_and_a_kill_cancels_them(cluster, desk, firm):
     desk.apply_action("firm reinstate", firm)
     sessions[0].enter_order(1)
     sessions[1].expect_order_reject(RejectReason.ACCOUNT_KILLED)
+
+
+@pytest.mark.parametrize("starts_new_generation", [False, True])
+def test_kill_is_pending_until_every_engine_has_applied_it(cluster, desk, firm,
+                                                           starts_new_generation):
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    desk.run_command("firm kill --timeout 2", firm, expected_exit_code=2)
+    wait_for_value(lambda: desk.fetch_json("account show 1")["firm_state"], "kill_pending")
+    desk.run_command("firm set-warning", firm, 50)
+    assert desk.fetch_json("firm show", firm)["state"] == "kill_pending"
+    if starts_new_generation:
+        cluster.run_command("down")
+        start_new_generation(cluster)
+    else:
+        cluster.start_nodes()
+    wait_for_value(lambda: desk.fetch_json("firm show", firm)["state"], "killed")
+    assert desk.fetch_json("firm show", firm)["warning_percent"] == 50
 
 
 def test_delayed_reinstatement_does_not_undo_a_later_kill(desk, firm):

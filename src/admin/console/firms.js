@@ -1,7 +1,7 @@
 // The firms page and its actions.
 
 const MAX_FIRM_ROWS = 200;
-const FIRM_STATE_CLASSES = {active: "ok", suspended: "warning", killed: "error"};
+const FIRM_STATE_CLASSES = {active: "ok", suspended: "warning", kill_pending: "warning", killed: "error"};
 
 // The keys are endpoint names.
 const FIRM_ACTIONS = {
