@@ -64,7 +64,7 @@ def run_case(name: str, directory: str) -> None:
           "eng", *(round(report["stage_ns_per_request"][f"engine_replica_{i}"]) for i in range(3)),
           "cpu", *(round(used[f"feed-{key}"] / elapsed, 2) for key in ["publish", "serve", "check"]),
           *(["delay", *(round(feed["delay_us"][key]) for key in ["p50", "p90", "p99"]),
-             "age", *(round(feed["age_us"][key]) for key in ["p50", "p99"])] if feed else []),
+             "lost", feed["lost_count"], "age", *(round(feed["age_us"][key]) for key in ["p50", "p99"])] if feed else []),
           "B", round(sizes[0] / max(sizes[1], 1), 2), flush=True)
 
 

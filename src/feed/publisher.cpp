@@ -11,10 +11,12 @@ constexpr Duration kMaxHeartbeatInterval = 1s;
 
 }  // namespace
 
-Publisher::Publisher(const NodeContext& context, PacketSender send_packet)
+Publisher::Publisher(const NodeContext& context, PacketSender send_packet,
+                     std::size_t max_packet_size)
     : generation_{context.genesis.generation},
       engine_id_{static_cast<EngineId>(context.node_id.index)},
       send_packet_{std::move(send_packet)},
+      max_packet_size_{max_packet_size},
       packet_(sizeof(MoldHeader)),
       packet_count_{context.metrics.add_counter("feed_packets_total", "Feed packets published")} {}
 
@@ -35,7 +37,7 @@ void Publisher::add_records(Bytes records, bool is_live) {
     }
     if (can_send()) {
       const Bytes block = unread.first(kBlockLengthSize + record.size());
-      if (packet_.size() + block.size() > kMaxFeedPacketSize) {
+      if (packet_.size() + block.size() > max_packet_size_) {
         send_messages();
       }
       append_bytes(packet_, block);

@@ -12,7 +12,8 @@ class Publisher {
  public:
   using PacketSender = std::function<void(Bytes packet)>;
 
-  Publisher(const NodeContext& context, PacketSender send_packet);
+  Publisher(const NodeContext& context, PacketSender send_packet,
+            std::size_t max_packet_size = kMaxFeedPacketSize);
 
   /// `records` holds whole blocks. Sends each packet that becomes full.
   void add_records(Bytes records, bool is_live);
@@ -29,6 +30,7 @@ class Publisher {
   std::uint8_t generation_;
   EngineId engine_id_;
   PacketSender send_packet_;
+  std::size_t max_packet_size_;
   FeedPosition next_;
   FeedSession session_{};
   bool is_live_ = false;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMaxRecordSize = 32 << 10;
 constexpr std::size_t kMaxBatchSize = 256 << 10;
+constexpr std::size_t kMaxLoopbackPacketSize = 8900;  // A send costs about the same at any size.
 constexpr Duration kStandbyPollInterval = 2ms;
 
 /// Returns the whole blocks at the start of `records` that fit one ring record.
@@ -46,7 +47,8 @@ PublishingThread::PublishingThread(const NodeContext& context, const Deployment&
       ring_memory_{std::make_unique<decltype(ring_memory_)::element_type>()},
       producer_{ring_memory_->bytes},
       consumer_{ring_memory_->bytes, can_sleep_},
-      publisher_{context, std::bind_front(&PublishingThread::send_packet, this)},
+      publisher_{context, std::bind_front(&PublishingThread::send_packet, this),
+                 config_.is_local() ? kMaxLoopbackPacketSize : kMaxFeedPacketSize},
       send_error_count_{context.metrics, "feed_send_errors_total", "Feed packets not sent"} {}
 
 PublishingThread::~PublishingThread() {

@@ -108,7 +108,7 @@ def test_text_report_shows_both_latencies():
 
 def test_feed_is_compared_with_the_logs_across_an_engine_crash():
     feed = run_bench(*SHORT_LOAD, "--fault", "engine-crash")["feed"]
-    assert feed["message_count"] == feed["compared_message_count"] > 1000
+    assert feed["message_count"] >= feed["compared_message_count"] > 1000
     assert feed["compared_order_count"] > 0 and feed["sample_count"] > 0
     assert "feed" not in run_bench(*SHORT_LOAD, "--skip-feed")
 

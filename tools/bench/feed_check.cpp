@@ -35,28 +35,28 @@ FeedDigest digest_records(Bytes records) {
 }  // namespace
 
 void FeedDigest::add_message(std::uint64_t message_number, Bytes message) {
-  if ((message_number - 1) % kBlockMessageCount == 0) {
-    if (block_hashes_.empty()) {
-      first_block_ = (message_number - 1) / kBlockMessageCount;
-    }
-    block_hashes_.push_back(0);
+  const std::uint64_t index = (message_number - 1) / kBlockMessageCount;
+  if (index >= blocks_.size()) [[unlikely]] {
+    blocks_.resize(index + 1);
   }
-  if (!block_hashes_.empty()) {
-    block_hashes_.back() += XXH3_64bits_withSeed(message.data(), message.size(), message_number);
-    ++message_count_;
+  if (Block& block = blocks_[index];
+      block.prefix_count == (message_number - 1) % kBlockMessageCount) {
+    block.hash += XXH3_64bits_withSeed(message.data(), message.size(), message_number);
+    ++block.prefix_count;
   }
-  execution_count_ += static_cast<char>(message.front()) == itch::OrderExecuted::kType ? 1 : 0;
 }
 
-std::optional<std::uint64_t> FeedDigest::find_difference(const FeedDigest& suffix) const {
-  for (std::uint64_t block = suffix.first_block_; const std::uint64_t hash : suffix.block_hashes_) {
-    const std::uint64_t index = block - first_block_;
-    if (index >= block_hashes_.size() || block_hashes_[index] != hash) {
-      return block * kBlockMessageCount + 1;
+FeedDigest::Comparison FeedDigest::compare_blocks(const FeedDigest& other) const {
+  Comparison comparison;
+  for (std::size_t index = 0; index < std::min(blocks_.size(), other.blocks_.size()); ++index) {
+    if (blocks_[index].prefix_count == other.blocks_[index].prefix_count) {
+      comparison.message_count += blocks_[index].prefix_count;
+      if (blocks_[index].hash != other.blocks_[index].hash && !comparison.different_block_start) {
+        comparison.different_block_start = index * kBlockMessageCount + 1;
+      }
     }
-    ++block;
   }
-  return std::nullopt;
+  return comparison;
 }
 
 Result<ReplayedFeed> replay_feed(const Deployment& deployment, const Genesis& genesis,
@@ -72,32 +72,20 @@ Result<ReplayedFeed> replay_feed(const Deployment& deployment, const Genesis& ge
   ServiceMachine machine{context, channels, *engine};
   KESTREL_RETURN_IF_ERROR(replay_stored_log(**disk, machine));
 
-  return ReplayedFeed{
-      .next = engine->get_feed().get_next_position(),
-      .orders = list_book_orders(*engine),
-      .match_count = to_underlying(engine->get_last_match_number()) - get_engine_base(context),
-      .digest = digest_records(engine->get_feed().get_records())};
+  return ReplayedFeed{.next = engine->get_feed().get_next_position(),
+                      .orders = list_book_orders(*engine),
+                      .digest = digest_records(engine->get_feed().get_records())};
 }
 
-std::vector<std::string> compare_feed(const MarketBook& book, const FeedDigest& digest,
-                                      const ReplayedFeed& replayed) {
-  std::vector<std::string> differences;
+Result<> compare_book(const MarketBook& book, const ReplayedFeed& replayed) {
   const std::vector<BookOrder> orders = book.list_orders();
-  if (const auto [order, logged_order] = std::ranges::mismatch(orders, replayed.orders);
-      order != orders.end() || logged_order != replayed.orders.end()) {
-    differences.push_back(fmt::format(
-        "the book has {} orders and the log gives {}; they first differ at order {}", orders.size(),
-        replayed.orders.size(), order != orders.end() ? order->id : logged_order->id));
+  const auto [order, logged_order] = std::ranges::mismatch(orders, replayed.orders);
+  if (order == orders.end() && logged_order == replayed.orders.end()) {
+    return {};
   }
-  if (digest.get_execution_count() != replayed.match_count) {
-    differences.push_back(fmt::format("it has {} executions and the log gives {} matches",
-                                      digest.get_execution_count(), replayed.match_count));
-  }
-  if (const auto message_number = digest.find_difference(replayed.digest)) {
-    differences.push_back(fmt::format("the {} messages from {} differ from those of the log",
-                                      FeedDigest::kBlockMessageCount, *message_number));
-  }
-  return differences;
+  return make_error("the book has {} orders and the log gives {}; they first differ at order {}",
+                    orders.size(), replayed.orders.size(),
+                    order != orders.end() ? order->id : logged_order->id);
 }
 
 }  // namespace kestrel::bench

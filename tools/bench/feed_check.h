@@ -10,30 +10,34 @@
 
 namespace kestrel::bench {
 
-/// Summarizes one session's messages, so that two copies of any suffix can be compared.
+/// Summarizes some of one session's messages, so that two partial copies can be compared.
 class FeedDigest {
  public:
-  static constexpr std::uint64_t kBlockMessageCount = 1024;
+  static constexpr std::uint64_t kBlockMessageCount = 256;
 
-  /// Takes consecutive messages.
+  /// Takes ascending numbers.
   void add_message(std::uint64_t message_number, Bytes message);
-  /// Returns the first number of a block that `suffix` has whole, and in which the two differ.
-  [[nodiscard]] std::optional<std::uint64_t> find_difference(const FeedDigest& suffix) const;
-  [[nodiscard]] std::uint64_t get_message_count() const { return message_count_; }
-  [[nodiscard]] std::uint64_t get_execution_count() const { return execution_count_; }
+
+  struct Comparison {
+    std::uint64_t message_count = 0;
+    std::optional<std::uint64_t> different_block_start;
+  };
+  /// Compares the blocks of which both have the same messages.
+  [[nodiscard]] Comparison compare_blocks(const FeedDigest& other) const;
 
  private:
-  std::uint64_t first_block_ = 0;
-  std::vector<std::uint64_t> block_hashes_;
-  std::uint64_t message_count_ = 0;  // In those blocks.
-  std::uint64_t execution_count_ = 0;
+  struct Block {
+    std::uint64_t hash = 0;
+    std::uint64_t prefix_count = 0;  // The hash ends at the block's first missing message.
+  };
+
+  std::vector<Block> blocks_;
 };
 
 /// What an engine's stored log gives when it is applied, from the newest checkpoint on.
 struct ReplayedFeed {
   FeedPosition next;
   std::vector<BookOrder> orders;  // From the engine's own store, by ascending reference.
-  std::uint64_t match_count = 0;
   FeedDigest digest;
 };
 
@@ -41,10 +45,7 @@ struct ReplayedFeed {
 [[nodiscard]] Result<ReplayedFeed> replay_feed(const Deployment& deployment, const Genesis& genesis,
                                                const NodeConfig& replica);
 
-/// `book` and `digest` are of a subscriber that has every message of the cluster's first session up
-/// to `replayed.next`. Returns each difference.
-[[nodiscard]] std::vector<std::string> compare_feed(const MarketBook& book,
-                                                    const FeedDigest& digest,
-                                                    const ReplayedFeed& replayed);
+/// `book` has the messages up to `replayed.next`. Fails if it has other orders.
+[[nodiscard]] Result<> compare_book(const MarketBook& book, const ReplayedFeed& replayed);
 
 }  // namespace kestrel::bench

@@ -1,20 +1,19 @@
 #include "bench/feed_subscriber.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <future>
 
+#include "io/socket.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::bench {
 namespace {
 
-constexpr int kNiceValue = 5;  // The nodes' threads go first.
 /// The kernel stamps each packet, so batching changes no figure, and spares the publisher a wakeup.
-constexpr Duration kBatchInterval = 500us;
+constexpr Duration kBatchInterval = 2ms;
 constexpr Duration kReportTimeout = 200ms;
-constexpr Duration kStallTimeout = 10s;
+constexpr Duration kSnapshotTimeout = 30s;
 constexpr Duration kReplayInterval = 200ms;
 constexpr int kMaxReplayCount = 15;
 
@@ -47,12 +46,14 @@ Result<std::unique_ptr<FeedSubscriber>> FeedSubscriber::start(const Deployment& 
                                                               WallTime start_time) {
   std::unique_ptr<FeedSubscriber> subscriber{
       new FeedSubscriber{deployment, genesis, report_times, start_time}};
-  auto client = list_feed_addresses(deployment).and_then([&](const auto& feeds) {
-    return MarketDataClient::open(feeds, subscriber.get(),
-                                  {.uses_snapshots = false, .keeps_levels = false});
-  });
-  KESTREL_RETURN_IF_ERROR(client);
-  subscriber->client_ = std::move(*client);
+  const auto feeds = list_feed_addresses(deployment);
+  KESTREL_RETURN_IF_ERROR(feeds);
+  for (const FeedAddresses& addresses : *feeds) {
+    auto socket = open_live_socket(addresses);
+    KESTREL_RETURN_IF_ERROR(socket);
+    KESTREL_RETURN_IF_ERROR(set_socket_option(*socket, SOL_SOCKET, SO_TIMESTAMPNS, 1));
+    subscriber->feeds_.push_back({addresses, std::move(*socket)});
+  }
   subscriber->thread_ =
       std::jthread{std::bind_front(&FeedSubscriber::run_thread, subscriber.get())};
   return subscriber;
@@ -60,32 +61,44 @@ Result<std::unique_ptr<FeedSubscriber>> FeedSubscriber::start(const Deployment& 
 
 void FeedSubscriber::run_thread(const std::stop_token& stop_token) {
   ::pthread_setname_np(::pthread_self(), "feed-check");
-  ::setpriority(PRIO_PROCESS, ::gettid(), kNiceValue);
+  ByteBuffer buffer(UINT16_MAX);
   while (!stop_token.stop_requested()) {
-    const std::uint64_t message_count = result_.message_count;
-    client_->poll(0s);
-    resolve_samples(read_clocks().wall - kReportTimeout);
-    if (result_.message_count - message_count < FeedDigest::kBlockMessageCount) {
-      std::this_thread::sleep_for(kBatchInterval);
+    std::this_thread::sleep_for(kBatchInterval);
+    for (Feed& feed : feeds_) {
+      // It stops at a packet that is newer than this call, so that no feed starves the others.
+      const WallTime now = read_clocks().wall;
+      for (WallTime arrival_time; arrival_time <= now;) {
+        const std::size_t size = read_socket(feed.socket, buffer, &arrival_time).value_or(0);
+        if (size == 0) {
+          break;
+        }
+        on_packet(feed, Bytes{buffer}.first(size), arrival_time);
+      }
     }
+    resolve_samples(read_clocks().wall - kReportTimeout);
   }
 }
 
-void FeedSubscriber::on_message(const MarketBook& book, std::uint64_t message_number,
-                                Bytes message) {
-  while (&client_->get_receiver(engine_index_).get_book() != &book) {
-    engine_index_ = (engine_index_ + 1) % digests_.size();
+void FeedSubscriber::on_packet(Feed& feed, Bytes packet, WallTime arrival_time) {
+  std::uint64_t number = consume_value<MoldHeader>(packet).value_or(MoldHeader{}).message_number;
+  if (feed.next_number != 0 && number > feed.next_number) {
+    result_.lost_count += number - feed.next_number;
   }
-  digests_[engine_index_].add_message(message_number, message);
-  ++result_.message_count;
-  itch::visit_message_of<itch::AddOrder>(message, [&](const itch::AddOrder& order) {
-    const WallTime time = client_->get_arrival_time();
-    if (ReportTimes::is_sampled(order.order_reference) && time >= start_time_) {
-      samples_.push_back({order.order_reference, time});
-      result_.age.record_latency(Duration{ouch::to_timestamp(time)} -
-                                 Duration{+order.header.timestamp});
+  for (Bytes message; !(message = consume_block(packet)).empty(); ++number) {
+    if (number < feed.next_number) {
+      continue;  // A new responder has repeated it.
     }
-  });
+    feed.digest.add_message(number, message);
+    ++result_.message_count;
+    itch::visit_message_of<itch::AddOrder>(message, [&](const itch::AddOrder& order) {
+      if (ReportTimes::is_sampled(order.order_reference) && arrival_time >= start_time_) {
+        samples_.push_back({order.order_reference, arrival_time});
+        result_.age.record_latency(Duration{ouch::to_timestamp(arrival_time)} -
+                                   Duration{+order.header.timestamp});
+      }
+    });
+  }
+  feed.next_number = std::max(feed.next_number, number);
 }
 
 void FeedSubscriber::resolve_samples(WallTime time) {
@@ -99,72 +112,54 @@ void FeedSubscriber::resolve_samples(WallTime time) {
 
 FeedResult FeedSubscriber::finish_check() {
   thread_ = {};
-  std::vector<std::future<Result<ReplayedFeed>>> replays;
-  replays.reserve(digests_.size());
-  for (std::size_t index = 0; index < digests_.size(); ++index) {
-    replays.push_back(
-        std::async(std::launch::async, &FeedSubscriber::replay_replica, this, index, 0));
-  }
-  for (std::size_t index = 0; index < digests_.size(); ++index) {
-    check_engine(index, replays[index].get());
-  }
   resolve_samples(WallTime::max());
+  std::vector<std::future<Result<ReplayedFeed>>> replays(feeds_.size());
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    replays[index] = std::async(std::launch::async, &FeedSubscriber::check_book, this, index);
+  }
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    const auto result =
+        replays[index].get().and_then([&](const ReplayedFeed& replayed) -> Result<> {
+          const auto [message_count, block_start] =
+              feeds_[index].digest.compare_blocks(replayed.digest);
+          result_.compared_message_count += message_count;
+          result_.compared_order_count += replayed.orders.size();
+          if (block_start) {
+            return make_error("the {} messages from {} differ from those of the log",
+                              FeedDigest::kBlockMessageCount, *block_start);
+          }
+          return {};
+        });
+    if (!result) {
+      result_.violations.push_back(
+          fmt::format("the feed of engine {}: {}", index, result.error().message));
+    }
+  }
   return std::move(result_);
 }
 
-Result<ReplayedFeed> FeedSubscriber::replay_replica(std::size_t engine_index, int attempt) const {
+Result<ReplayedFeed> FeedSubscriber::check_book(std::size_t engine_index) const {
   const NodeId group = make_engine_node(static_cast<EngineId>(engine_index));
-  return replay_feed(deployment_, genesis_,
-                     *deployment_.find_node(get_replica(group, attempt % kReplicaCount)));
-}
-
-void FeedSubscriber::check_engine(std::size_t engine_index, Result<ReplayedFeed> replayed) {
-  const FeedReceiver& receiver = client_->get_receiver(engine_index);
-  const auto add_violation = [&](const std::string& message) {
-    result_.violations.push_back(fmt::format("the feed of engine {}: {}", engine_index, message));
-  };
   // A replica's files can lag, and the end of a session can cancel orders.
   for (int attempt = 1;; ++attempt) {
-    if (replayed && !receive_until(receiver, replayed->next.message_number)) {
-      return add_violation(fmt::format("message {} of {} cannot be received",
-                                       receiver.get_next_number(),
-                                       replayed->next.message_number - 1));
-    }
+    auto replayed = replay_feed(
+        deployment_, genesis_, *deployment_.find_node(get_replica(group, attempt % kReplicaCount)));
+    auto client =
+        MarketDataClient::open({feeds_[engine_index].addresses}, nullptr, {.keeps_levels = false});
+    KESTREL_RETURN_IF_ERROR(client);
+    KESTREL_RETURN_IF_ERROR(client->wait_until_current(kSnapshotTimeout));
+    const FeedReceiver& receiver = client->get_receiver(0);
     if (replayed && receiver.get_next_number() == replayed->next.message_number) {
-      break;
+      KESTREL_RETURN_IF_ERROR(compare_book(receiver.get_book(), *replayed));
+      return replayed;
     }
     if (attempt == kMaxReplayCount) {
-      return add_violation(replayed ? fmt::format("it has {} messages, and the log gives {}",
-                                                  receiver.get_next_number() - 1,
-                                                  replayed->next.message_number - 1)
-                                    : "no log can be replayed: " + replayed.error().message);
+      KESTREL_RETURN_IF_ERROR(replayed);
+      return make_error("it has {} messages, and the log gives {}", receiver.get_next_number() - 1,
+                        replayed->next.message_number - 1);
     }
     std::this_thread::sleep_for(kReplayInterval);
-    replayed = replay_replica(engine_index, attempt);
   }
-  if (receiver.get_contradiction_count() > 0) {
-    add_violation(
-        fmt::format("{} messages contradict earlier ones", receiver.get_contradiction_count()));
-  }
-  std::ranges::for_each(compare_feed(receiver.get_book(), digests_[engine_index], *replayed),
-                        add_violation);
-  result_.compared_message_count += replayed->digest.get_message_count();
-  result_.compared_order_count += replayed->orders.size();
-}
-
-bool FeedSubscriber::receive_until(const FeedReceiver& receiver, std::uint64_t message_number) {
-  MonotonicTime progress_time = read_clocks().monotonic;
-  while (receiver.get_next_number() < message_number) {
-    const std::uint64_t next_number = receiver.get_next_number();
-    client_->poll(kReplayInterval);
-    const MonotonicTime now = read_clocks().monotonic;
-    if (receiver.get_next_number() > next_number) {
-      progress_time = now;
-    } else if (now - progress_time > kStallTimeout) {
-      return false;
-    }
-  }
-  return true;
 }
 
 }  // namespace kestrel::bench

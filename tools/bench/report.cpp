@@ -141,6 +141,7 @@ class ReportBuilder {
                          {"age_us", describe_histogram(feed->age)},
                          {"sample_count", feed->delay.count_samples()},
                          {"message_count", feed->message_count},
+                         {"lost_count", feed->lost_count},
                          {"compared_message_count", feed->compared_message_count},
                          {"compared_order_count", feed->compared_order_count}};
     }

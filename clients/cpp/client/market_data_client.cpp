@@ -25,32 +25,13 @@ bool set_option(const FileDescriptor& socket, int level, int option, const auto&
 
 Result<FileDescriptor> open_udp_socket() {
   FileDescriptor socket{::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  if (!socket.is_open() || !set_option(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes) ||
-      !set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1)) {
+  if (!socket.is_open() || !set_option(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes)) {
     return make_errno_error("cannot open a UDP socket");
   }
   return socket;
 }
 
-/// Returns std::nullopt if `socket` has no packet.
-std::optional<Bytes> receive_packet(int socket, MutableBytes buffer, WallTime& arrival_time) {
-  iovec vector{buffer.data(), buffer.size()};
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr header{.msg_iov = &vector,
-                .msg_iovlen = 1,
-                .msg_control = control.data(),
-                .msg_controllen = control.size()};
-  const ssize_t size = ::recvmsg(socket, &header, 0);
-  if (size < 0) {
-    return std::nullopt;
-  }
-  if (const cmsghdr* const entry = CMSG_FIRSTHDR(&header)) {
-    timespec time{};
-    std::memcpy(&time, CMSG_DATA(entry), sizeof(time));
-    arrival_time = WallTime{time.tv_sec * 1s + time.tv_nsec * 1ns};
-  }
-  return buffer.first(size);
-}
+}  // namespace
 
 Result<FileDescriptor> open_live_socket(const FeedAddresses& feed) {
   if (feed.destination.empty()) {
@@ -74,8 +55,6 @@ Result<FileDescriptor> open_live_socket(const FeedAddresses& feed) {
   }
   return socket;
 }
-
-}  // namespace
 
 /// One engine's sockets.
 class MarketDataClient::Feed final : public FeedTransport {
@@ -114,16 +93,15 @@ class MarketDataClient::Feed final : public FeedTransport {
                                    snapshot_socket_.get_poll_entry(!unsent_login_.empty())});
   }
 
-  void read_input(std::span<const pollfd> entries, MutableBytes buffer, MonotonicTime now,
-                  WallTime& arrival_time) {
+  void read_input(std::span<const pollfd> entries, MutableBytes buffer, MonotonicTime now) {
     for (const bool is_reply : {false, true}) {
       const pollfd& entry = entries[is_reply ? 1 : 0];
       for (int count = 0; entry.revents != 0 && count < kMaxReadCount; ++count) {
-        const std::optional<Bytes> packet = receive_packet(entry.fd, buffer, arrival_time);
-        if (!packet) {
+        const ssize_t size = ::recv(entry.fd, buffer.data(), buffer.size(), 0);
+        if (size < 0) {
           break;
         }
-        receiver_.on_packet(*packet, is_reply, now);
+        receiver_.on_packet(buffer.first(size), is_reply, now);
       }
     }
     if (has_snapshot_) {
@@ -198,7 +176,7 @@ void MarketDataClient::poll(Duration timeout) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   for (std::size_t index = 0; index < feeds_.size(); ++index) {
     feeds_[index]->read_input(std::span{poll_entries_}.subspan(kEntriesPerFeed * index), buffer_,
-                              now, arrival_time_);
+                              now);
   }
 }
 

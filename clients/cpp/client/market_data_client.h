@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/feed_receiver.h"
+#include "core/file_descriptor.h"
 #include "core/result.h"
 
 namespace kestrel {
@@ -19,6 +20,9 @@ struct FeedAddresses {
   std::vector<std::string> request_addresses;
   std::vector<std::string> snapshot_addresses;
 };
+
+/// Returns a non-blocking socket that receives the packets to `feed.destination`, if that is set.
+[[nodiscard]] Result<FileDescriptor> open_live_socket(const FeedAddresses& feed);
 
 /// Keeps the books of some engines from their feeds. It has no thread: call `poll` often.
 class MarketDataClient {
@@ -38,8 +42,6 @@ class MarketDataClient {
 
   /// Returns null unless the instrument's feed is current. The result is valid until the next poll.
   [[nodiscard]] const BookInstrument* find_instrument(std::string_view symbol) const;
-  /// During FeedListener::on_message: when the kernel received the packet that completed it.
-  [[nodiscard]] WallTime get_arrival_time() const { return arrival_time_; }
   /// `feed_index` refers to the argument of `open`.
   [[nodiscard]] const FeedReceiver& get_receiver(std::size_t feed_index) const;
 
@@ -51,7 +53,6 @@ class MarketDataClient {
   std::vector<std::unique_ptr<Feed>> feeds_;
   std::vector<pollfd> poll_entries_;
   ByteBuffer buffer_;
-  WallTime arrival_time_;
 };
 
 }  // namespace kestrel

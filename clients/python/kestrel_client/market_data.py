@@ -15,7 +15,7 @@ from .market_book import BookInstrument, MarketBook
 
 _RECEIVE_BUFFER_BYTES = 16 << 20  # The kernel reduces it to net.core.rmem_max.
 _MAX_READ_COUNT = 256  # Of one socket in one poll.
-_MAX_PACKET_SIZE = 2048
+_MAX_PACKET_SIZE = 1 << 16
 _IP_MULTICAST_ALL = 49
 
 

@@ -5,29 +5,30 @@
 namespace kestrel::bench {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
-
-/// Each message is an execution. That of `changed_number` has another quantity.
-FeedDigest make_digest(std::uint64_t first_number, std::uint64_t changed_number = 0) {
+FeedDigest make_digest(std::uint64_t first_number, std::uint64_t lost_number,
+                       std::uint64_t changed_number) {
   FeedDigest digest;
-  for (std::uint64_t number = first_number; number <= 3000; ++number) {
-    digest.add_message(number,
-                       to_bytes(itch::OrderExecuted{.quantity = number == changed_number ? 2U : 1U,
-                                                    .match_number = number}));
+  for (std::uint64_t number = first_number; number <= 1000; ++number) {
+    if (number != lost_number) {
+      digest.add_message(number, to_bytes(number == changed_number ? 0 : number));
+    }
   }
   return digest;
 }
 
-TEST(FeedCheckTest, FindsAnotherOrderMatchCountOrMessage) {
+TEST(FeedCheckTest, ComparesTheBlocksThatBothCopiesHave) {
+  const FeedDigest received = make_digest(1, 600, 0);
+  const auto [message_count, block_start] = received.compare_blocks(make_digest(100, 0, 0));
+  EXPECT_EQ(message_count, 256 + 232);
+  EXPECT_EQ(block_start, std::nullopt);
+  EXPECT_EQ(received.compare_blocks(make_digest(100, 0, 1000)).different_block_start, 769);
+}
+
+TEST(FeedCheckTest, FindsAnOrderThatTheBookLacks) {
   const MarketBook book;
-  const FeedDigest digest = make_digest(1);
-  EXPECT_THAT(compare_feed(book, digest, {.match_count = 3000, .digest = make_digest(500)}),
-              ElementsAre());
-  EXPECT_THAT(
-      compare_feed(book, digest,
-                   {.orders = {{.id = 7}}, .match_count = 3001, .digest = make_digest(500, 3000)}),
-      ElementsAre(HasSubstr("order 7"), HasSubstr("3001 matches"), HasSubstr("from 2049")));
+  EXPECT_TRUE(compare_book(book, {}));
+  EXPECT_THAT(compare_book(book, {.orders = {{.id = 7}}}).error().message,
+              testing::HasSubstr("order 7"));
 }
 
 }  // namespace
