@@ -31,7 +31,7 @@ struct FeedConfig {
   std::string subscriber_networks;
   std::uint32_t requests_per_second = 20'000;  // For each source address.
   std::uint64_t retention_bytes = std::uint64_t{64} << 30;
-  Duration poll_interval = 50us;  // Of the publishing thread, if its node polls.
+  Duration poll_interval = 50us;  // Of the publishing thread, unless it is idle.
 
   [[nodiscard]] bool is_local() const {
     return destinations.find_first_not_of(", ") == std::string::npos;

@@ -133,7 +133,8 @@ bool PublishingThread::forward_records() {
 }
 
 void PublishingThread::wait_for_records() {
-  if (!can_sleep_) {
+  // After a batch more are likely, and the timer spares the event loop a system call for each.
+  if (!can_sleep_ || !batch_.empty()) {
     std::this_thread::sleep_for(is_publishing(role_) ? config_.poll_interval
                                                      : kStandbyPollInterval);
     return;
