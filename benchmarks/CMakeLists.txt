@@ -18,6 +18,3 @@ kestrel_add_benchmark(node kestrel_node_replay)
 
 add_subdirectory(central_check)
 kestrel_add_benchmark(checkpoint)
-
-add_executable(feed_follower feed_follower.cpp)
-target_link_libraries(feed_follower PRIVATE kestrel_bench kestrel_test_support)

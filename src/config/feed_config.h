@@ -16,7 +16,7 @@ struct NodeConfig;
 /// Which replicas of an engine send its feed. kAll hides a failover and the loss of one path from
 /// the subscribers. It is off because it triples their input; turn it on where they can take that.
 /// See journal/market-data.md.
-enum class FeedPublisher : std::uint8_t { kResponder, kAll, kStandby };
+enum class FeedPublisher : std::uint8_t { kResponder, kAll };
 
 /// The market data feed. No node needs another's values.
 struct FeedConfig {

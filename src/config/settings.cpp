@@ -109,7 +109,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
                    kMaxEventCount),
 
       bind_setting("feed.enabled", feed.is_enabled),
-      bind_enum("feed.publisher", feed.publisher, {"responder", "all", "standby"}),
+      bind_enum("feed.publisher", feed.publisher, {"responder", "all"}),
       bind_setting("feed.destinations", feed.destinations),
       bind_setting("feed.multicast_ttl", feed.multicast_ttl, 0, UINT8_MAX),
       bind_setting("feed.subscriber_networks", feed.subscriber_networks),

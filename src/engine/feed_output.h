@@ -33,10 +33,7 @@ class FeedOutput {
     if (replica_.is_responder()) {
       return ReplicaRole::kResponder;
     }
-    if (!replica_.is_serving()) {
-      return ReplicaRole::kUnavailable;
-    }
-    return replica_.is_leader() ? ReplicaRole::kLeader : ReplicaRole::kStandby;
+    return replica_.is_serving() ? ReplicaRole::kOther : ReplicaRole::kUnavailable;
   }
   void write_records();
   /// A restart repeats only the messages after its checkpoint, so the earlier ones are synced

@@ -97,9 +97,6 @@ std::size_t PublishingThread::write_records(Bytes records, ReplicaRole role) {
 }
 
 bool PublishingThread::is_publishing(ReplicaRole role) const {
-  if (config_.publisher == FeedPublisher::kStandby) {
-    return role == ReplicaRole::kStandby;
-  }
   return config_.publisher == FeedPublisher::kAll ? role != ReplicaRole::kUnavailable
                                                   : role == ReplicaRole::kResponder;
 }

@@ -63,9 +63,8 @@ inline void append_block(ByteBuffer& blocks, Bytes content) {
 
 enum class ReplicaRole : std::uint8_t {
   kUnavailable,  // It does not serve, so its feed may be far behind.
-  kLeader,       // One that does not respond.
   kResponder,
-  kStandby,
+  kOther,
 };
 
 /// Takes one replica's records. Only the event loop calls it, and no call blocks.
