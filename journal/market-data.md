@@ -30,7 +30,8 @@ be the second backup, plus a third send for each entry.
 
 The second backup is as fast here. It lost because a group that serves always has a responder, and may have no second backup, or one that
 lags or shares its CPU. The responder's event loop only copies the messages to a ring, after its responses. Waking the thread for each
-batch cost a sleeping responder 480 to 690 ns a request, so a busy thread now uses a timer; three noisy pairs then gave 130, 870 and 1,400.
+batch cost a sleeping responder 480 to 690 ns a request, so a busy thread now uses a timer. No gain is shown: three
+noisier pairs then gave 130, 870 and 1,400.
 
 ### At 3M orders/s
 
