@@ -11,6 +11,9 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Takeover and fencing](takeover-and-fencing.md)
 - [Exposure counters](exposure-counters.md)
 - [Holds for an account at its limit](holds.md)
+- [Net limits and set balances](net-limits.md)
+- [Positions and position limits](positions.md)
+- [Firms](firms.md)
 - [The gateway's structure](gateway-structure.md)
 - [The sequencer orders logins](login-order.md)
 - [Logins at the gateway, without clocks](gateway-logins.md)
@@ -24,6 +27,9 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The engine count is replicated state](engine-count.md)
 - [The order book's layout](order-book.md)
 - [Order indexes without searches or pauses](order-indexes.md)
+- [Order types beside the plain path](order-types.md)
+- [Halts and call auctions](auctions.md)
+- [The market data feed](market-data.md)
 
 ## Clients
 
@@ -31,6 +37,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Client sessions: plain clients, fairness and idle cost](client-sessions.md)
 - [Numbered logins in the client libraries](library-logins.md)
 - [Live reports during a plain client's replay](plain-replay.md)
+- [Failovers that feed on themselves](failover-storms.md)
 - [FIX adapter: exactly once across restarts](fix-adapter.md)
 - [FIX: the dictionary, trading days and slices](fix-conformance.md)
 - [FIX sessions: explicit acknowledgments, an own session layer, and simulation](fix-sessions.md)
@@ -41,6 +48,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Replication with an unsynced journal](replication-protocol.md)
 - [Who leads, who responds, and whose clock counts](replica-roles.md)
 - [Stalls from checkpoints and catch-up](replication-stalls.md)
+- [Orders do not wait for a stalled disk](disk-stalls.md)
+- [Every catch-up gains on the load](catch-up.md)
 - [One exactly-once channel for every link to a replica group](channels.md)
 - [Transport out of the log, relays, and evidence between groups](channel-transport.md)
 - [Probes adapt to the round trip](probe-rate.md)
@@ -48,9 +57,12 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 ## Storage
 
 - [The format revision of 0.4.0](format-revision.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Format 1 leaves the roles](migration.md)
 - [Appending to the journal without stalls](journal-append-path.md)
 - [A compact log, appended to a ring](log-ring.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)
+- [Compressing the log](log-compression.md)
 - [Commit latency in fsync mode](fsync-commit.md)
 - [Checkpoints without a stall](incremental-checkpoints.md)
 
@@ -58,6 +70,9 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 - [Gap repair](gap-repair.md)
 - [The stream across failovers and restores](stream-failover.md)
+- [Why gateways refused orders for `stream_gap`](repair-storm.md)
+- [The stream on rings](stream-on-rings.md)
+- [Replaying one account's executions](replay-speed.md)
 - [The trade journal as files of fixed ranges](journal-files.md)
 - [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
 - [A trade report in 83 ns](sequencer-scale.md)

@@ -5,14 +5,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [action-across-generations](action-across-generations.md): an action that waits through a new generation undoes a later one
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
-- [fix-gateway-clock](fix-gateway-clock.md): a gateway's clock can let an earlier day's FIX resend enter
-- [fix-gateway-host-name](fix-gateway-host-name.md): the FIX adapter never finds a gateway whose address has changed
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
-- [K36](K36.md): an election waits for both remaining disks
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 
 ## Partly fixed
@@ -32,6 +27,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K11](K11.md): a gateway approved orders while it lacked events
 - [K16](K16.md): a kill could apply twice after its id had expired
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
+- [K36](K36.md): an election waits for both remaining disks
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
 
@@ -46,6 +42,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Fixed
 
+- [abandoned-early-order](abandoned-early-order.md): the checker reported a logged order as lost
+- [action-across-generations](action-across-generations.md): an action that waits through a new generation undoes a later one
 - [adapter-1](adapter-1.md): after a lost FIX state directory, a live order was rejected as stale and then entered again
 - [adapter-2](adapter-2.md): the FIX adapter's own login made an execution `outcome_unknown`
 - [adapter-3](adapter-3.md): the FIX adapter's query of its epoch was dropped, or sent during a day roll
@@ -74,6 +72,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [busy-plain-login](busy-plain-login.md): a busy account's plain client could never complete a login
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
+- [checkpoint-stream-gap](checkpoint-stream-gap.md): each checkpoint of the sequencer interrupted the trade stream
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded
@@ -157,7 +156,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [exclusions-3](exclusions-3.md): a plain session's order for an excluded account without an owner got no reply
 - [exclusions-4](exclusions-4.md): a closed login with over 4 KiB behind it lost its `+exclude_accounts`
 - [exiting-node](exiting-node.md): `cluster up` failed directly after a SIGKILL
+- [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
 - [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
+- [firm-kill-pending](firm-kill-pending.md): a firm shows as `killed` while an engine still has its orders
 - [first-election](first-election.md): a group that lost two disks could start again as a new one
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
@@ -175,6 +176,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
 - [fix-connection-limit-message](fix-connection-limit-message.md): the FIX adapter blamed RLIMIT_NOFILE for its own limit of connections
 - [fix-delayed-resend](fix-delayed-resend.md): a FIX resend that was delayed for longer than a close entered the next day
+- [fix-gateway-clock](fix-gateway-clock.md): a gateway's clock can let an earlier day's FIX resend enter
+- [fix-gateway-host-name](fix-gateway-host-name.md): the FIX adapter never finds a gateway whose address has changed
 - [fix-logon-after-close](fix-logon-after-close.md): a FIX Logon directly after a close was refused
 - [fix-mass-event](fix-mass-event.md): an event for many FIX sessions stopped all output for seconds
 - [fix-next-expected-number](fix-next-expected-number.md): the FIX adapter accepted NextExpectedMsgSeqNum and ignored it
@@ -203,6 +206,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
 - [import-controls](import-controls.md): an import dropped `killed`, `restricted_symbols` and `halted`
+- [indirect-undo](indirect-undo.md): a delayed `set-balance` or `set-firm` undoes a later action of another kind
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
 - [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
 - [initiators-3](initiators-3.md): two FIX clients with a wrong password made every login's failover take seconds
