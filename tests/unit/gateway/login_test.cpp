@@ -356,6 +356,27 @@ TEST_F(LoginTest, RequestsBehindAWaitingLoginDoNotCrossADayRoll) {
               ElementsAre("login 1", "event S", "accepted 1 1"));
 }
 
+// A login with a cancel may take the account, but order ids start again each day.
+TEST_F(LoginTest, CancelAtAGatewayBehindTheDayRollSparesTheNewOrderWithItsId) {
+  start_session().execute_requests(make_buy(1, 1));
+  delay_acquire_requests();
+  TestClient abandoned = connect_client(make_login("TRADER"));
+  abandoned.execute_requests(make_cancel(1));
+  abandoned.disconnect();
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  for (const MarketPhase phase : {MarketPhase::kClosing, MarketPhase::kOpen}) {
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = phase});
+  }
+  TestClient owner = start_session("TRADER", 1);
+  EXPECT_THAT(owner.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(owner.receive_packets(100ms), ElementsAre("Z", "closed"));
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(500ms);
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
+              ElementsAre("login 1", "event S", "open 1 2"));
+}
+
 TEST_F(LoginTest, RequestsAtAStartingGatewayDoNotCrossADayRoll) {
   TestCluster cluster{config, genesis};  // The fixture's gateways have already joined the stream.
   cluster.set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
