@@ -35,18 +35,16 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
 
 CheckerShard::~CheckerShard() = default;
 
-void CheckerShard::start_thread(std::function<void()> prepare_thread) {
-  thread_ = std::jthread{
-      [this, prepare_thread = std::move(prepare_thread)](const std::stop_token& stop_token) {
-        ::pthread_setname_np(::pthread_self(), "checker");
-        std::ignore = ::nice(kThreadNiceValue);  // On Linux, it applies to the calling thread.
-        prepare_thread();
-        for (bool is_stopping = false; !is_stopping; std::this_thread::sleep_for(1ms)) {
-          is_stopping = stop_token.stop_requested();
-          while (check_oldest_entry()) {
-          }
-        }
-      }};
+void CheckerShard::start_thread() {
+  thread_ = std::jthread{[this](const std::stop_token& stop_token) {
+    ::pthread_setname_np(::pthread_self(), "checker");
+    std::ignore = ::nice(kThreadNiceValue);  // On Linux, it applies to the calling thread.
+    for (bool is_stopping = false; !is_stopping; std::this_thread::sleep_for(1ms)) {
+      is_stopping = stop_token.stop_requested();
+      while (check_oldest_entry()) {
+      }
+    }
+  }};
 }
 
 SessionId CheckerShard::on_session_start(std::uint32_t client_id,

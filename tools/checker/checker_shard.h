@@ -25,8 +25,8 @@ class alignas(64) CheckerShard {
   ~CheckerShard();
 
   /// From then until stop_thread, a thread of lower priority checks the input. Otherwise
-  /// check_log_batch does. That thread calls `prepare_thread` first.
-  void start_thread(std::function<void()> prepare_thread = [] {});
+  /// check_log_batch does.
+  void start_thread();
   /// Waits until the backlog is checked.
   void stop_thread() { thread_ = {}; }
 
