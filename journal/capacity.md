@@ -1,0 +1,50 @@
+# What binds at 6M orders/s, and on sockets
+
+All runs use `pinned` with the optimized build on an idle host of 32 vCPUs, with files on disk and without the feed unless stated.
+Times are µs. No run had a violation. Each row is one run.
+
+## Rings
+
+After [the compression](log-compression.md) and [the stream on rings](stream-on-rings.md), no run refused an order, and none had an
+append stall or a stream gap. The rate is still not sustained, because the generator stalls.
+
+| Gateways, engines | Checker | Seconds | Carried | Accept p50, p99 | Send delay p99 |
+|---|---|---|---|---|---|
+| 8, 4; the host's first run | Nice value | 12 | 4.69M | 7.7, 659 | 3,378,000 |
+| 8, 4 | Nice value | 30 | 6.00M | 6.9, 150 | 275,000 |
+| 8, 4 | Idle time | 12 | 5.83M | 8.8, 7,168 | 459,000 |
+| 7, 4 | Idle time | 12 | 5.97M | 7.3, 109 | 25,000 |
+| 8, 4 | Idle time | 60 | Did not end within 150 s | | |
+| 8, 4, with the feed | Idle time | 10 | 3.73M | 7.5, 62 | 5,610,000 |
+
+The seven background CPUs of the second row have 1,170 ns for each order:
+
+| Checker | Its log reader | Log writes | Journal | Account services | Retransmits | Other |
+|---|---|---|---|---|---|---|
+| 653 | 107, and 160 when it keeps up | 171 | 109 | 69 | 86 | 24 |
+
+So they are full, and two thirds of their work is the bench's. The checker's five threads average 80% of a CPU each, and its reader needs a whole one. When
+they lag, the load threads store 250 bytes for each unchecked order in new memory. That those page faults are the stalls is likely, and not shown:
+the first run, on memory that the virtual machine had never touched, was by far the worst. From second 14 of the second row, every second
+second had a p99 of 4 to 9 ms, which is the period of the checkpoints. The other seconds had 60 to 220.
+
+- `SCHED_IDLE` for the checker, with the sequencer backups' CPUs added (90b59de), cut the disk threads' wait for a CPU from 400 to 980 ns an
+  order to 120 to 150. It did not help the generator, so it was removed.
+- The sequencers retransmitted 20 to 30% of the stream, although nothing was dropped and no gateway had a gap. Probably the account services
+  fetch what a backup on a shared CPU pushes more than `kPushTimeout` late. That is not fixed.
+- The feed adds 900 ns an order on the same CPUs. This host cannot carry it, the checker and 6M orders/s together.
+
+## Sockets
+
+| Nodes, rate | Change | Accept p50, p99 | Round trip p50, p99 | Send delay p50, p99 | Reads, writes, TCP segments for each order |
+|---|---|---|---|---|---|
+| Rings, 3M/s | None | 24, 93 | 570, 1,370 | 294, 883 | 0.13, 0.15, 0.30 |
+| | Responses may take 60% of a loop, not 35% | 25, 100 | 589, 1,382 | 352, 947 | 0.11, 0.22, 0.38 |
+| | The client collects for 50 µs, not 200 | 22, 84 | 563, 1,344 | 262, 858 | 0.15, 0.16, 0.34 |
+| UDP, 1M/s | None | 51, 152 | 406, 1,139 | 107, 531 | 0.49, 0.51, 1.19 |
+| | 60% | 51, 162 | 352, 1,062 | 109, 429 | 0.48, 0.56, 1.21 |
+| | 60%, and the client does not collect | 61, 181 | 435, 1,139 | 89, 368 | 0.56, 0.51, 1.33 |
+
+Nothing was kept. Both ends batch only because they are busy with loopback sends, so a shorter wait at one end becomes a longer one at the
+other. At 3M/s, over half of the round trip precedes the client's `send`. A guess that bare TCP acks were a large cost was wrong: they are
+8 to 19% of the segments. `io_uring` was not tried, because it saves only the entry of [a call that takes 5 µs](transport-system-calls.md).
