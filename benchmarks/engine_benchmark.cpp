@@ -185,7 +185,8 @@ void match_order_type(benchmark::State& state, const OrderTypeCase& order_type) 
       std::midpoint(to_underlying(instrument.lower_band), to_underlying(instrument.upper_band)) /
       tick * tick};
   const auto make_order = [&](Side side, std::uint32_t order_id, ExecutionPolicy::Terms terms) {
-    const Price limit = terms.is_market ? instrument.upper_band : price;
+    const Price limit =
+        terms.is_market ? Price{to_underlying(instrument.upper_band) / tick * tick} : price;
     return EnterRequest{.quantity = 10,
                         .side = pack_side(side),
                         .account_id = AccountId{is_buy(side) ? 1U : 0U},
@@ -208,8 +209,8 @@ void match_order_type(benchmark::State& state, const OrderTypeCase& order_type) 
   for (auto command = commands.begin(); state.KeepRunningBatch(2 * kPairCount); ++command) {
     engine.apply_command(*command);
   }
-  state.counters["matches"] =
-      static_cast<double>(engine.harness.metrics.get_value("engine_matches_total"));
+  const std::uint64_t match_count = engine.harness.metrics.get_value("engine_matches_total");
+  KESTREL_ASSERT(match_count == kTimedRequestCount / 2, "only {} takers matched", match_count);
 }
 
 /// Times an auction of a million orders, in seconds. Between two of its log entries, the engine

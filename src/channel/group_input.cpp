@@ -13,6 +13,10 @@ namespace {
 // A light gateway is thus never delayed by admission, and waits behind a few milliseconds of work.
 constexpr std::uint64_t kMaxUnappliedCount = 8192;
 
+// Timer entries are this many times as far apart as the leader takes to commit and apply one.
+constexpr int kTimerPeriodFactor = 4;
+constexpr Duration kMaxTimerPeriod = 20ms;
+
 // Leaves the rest of a second for the commit and the cancels.
 constexpr Duration kPeerSilenceTimeout = 700ms;
 constexpr int kMinSilentHeartbeatCount = 4;
@@ -189,12 +193,22 @@ void GroupInput::run_deferred_work(ClockReading now) {
   }
 }
 
-/// Only one is unapplied at a time, so other entries never wait behind more than one.
+/// Only one is unapplied at a time, and an idle interval follows it. The responder also sends each
+/// entry's output, so without that interval it would lag ever further, and delay every other
+/// response.
 void GroupInput::propose_timer(ClockReading now) {
-  if (is_verified_ && host_.channels.get_timer_count() >= timer_count_ &&
+  if (!is_verified_ || host_.channels.get_timer_count() < timer_count_) {
+    return;
+  }
+  if (const auto start_time = std::exchange(timer_start_time_, std::nullopt)) {
+    next_timer_time_ =
+        *start_time + std::min(kTimerPeriodFactor * (now.monotonic - *start_time), kMaxTimerPeriod);
+  }
+  if (now.monotonic >= next_timer_time_ &&
       host_.replica.propose(make_command_tag(CommandType::kTimer, make_sequencer_node()), {},
                             now)) {
     timer_count_ = host_.channels.get_timer_count() + 1;
+    timer_start_time_ = now.monotonic;
   }
 }
 

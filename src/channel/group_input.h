@@ -112,6 +112,9 @@ class GroupInput {
   Duration unverified_duration_{};
   std::uint64_t applied_index_ = 0;  // As of the last tick.
   std::uint64_t timer_count_ = 0;  // ChannelTable::get_timer_count, once its newest one is applied.
+  std::optional<MonotonicTime>
+      timer_start_time_;  // Of that entry, until `next_timer_time_` is set.
+  MonotonicTime next_timer_time_;
   Duration stalled_duration_{};
   std::uint64_t unconfirmed_tick_count_ = 0;  // Consecutive ticks with is_confirmation_late.
   LogTime confirmed_time_;                    // As of the last tick.

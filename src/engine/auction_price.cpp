@@ -31,15 +31,20 @@ Levels merge_levels(std::span<const AuctionDepth* const> depths, bool is_bid, Pr
   for (const AuctionDepth* const depth : depths) {
     const auto& side = depth->sides[is_bid];
     Levels lane_levels;
+    lane_levels.reserve(side.size());
     for (auto entry = side.lower_bound({limits.lower, Price{}});
          entry != side.end() && entry->first.first <= limits.upper; ++entry) {
       const auto [limit, reserve_price] = entry->first;
       lane_levels.push_back({limit, reserve_price, static_cast<std::int64_t>(entry->second)});
     }
-    Levels merged_levels(levels.size() + lane_levels.size());
-    std::ranges::merge(levels, lane_levels, merged_levels.begin(), {}, &Level::limit,
-                       &Level::limit);
-    levels = std::move(merged_levels);
+    if (levels.empty()) {
+      levels = std::move(lane_levels);
+    } else if (!lane_levels.empty()) {
+      Levels merged_levels(levels.size() + lane_levels.size());
+      std::ranges::merge(levels, lane_levels, merged_levels.begin(), {}, &Level::limit,
+                         &Level::limit);
+      levels = std::move(merged_levels);
+    }
   }
   return levels;
 }
@@ -69,6 +74,7 @@ std::int64_t sum_quantities(const Levels& levels, const auto& is_selected) {
 std::vector<Segment> list_segments(const Levels& sells, const Levels& buys, PriceRange prices,
                                    std::uint32_t tick) {
   std::vector<Segment> segments;
+  segments.reserve(sells.size() + buys.size() + 1);
   Segment segment{.prices = prices,
                   .buy_quantity = sum_quantities(buys, [](const Level&) { return true; })};
   auto sell = sells.begin();

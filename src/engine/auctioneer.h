@@ -20,7 +20,7 @@ class Auctioneer {
  public:
   /// A unit is one order, one match, or kLevelsPerUnit prices. The value decides replicated
   /// outcomes, so it belongs to the rule version.
-  static constexpr int kUnitsPerEntry = 2048;
+  static constexpr int kUnitsPerEntry = 512;
 
   Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
              AuctionBook& book, CrossExecutor& crosses, Matcher& matcher, FeedWriter& feed,
