@@ -27,9 +27,9 @@ to the next, and all rounds together are linear. `NaiveAuction` tries every pric
 
 | Option | Result |
 |---|---|
-| One log position, in [slices](engine-slices.md) | Slices keep replication alive, but no later command runs. |
+| One log position, in [slices](engine-slices.md) | Slices keep replication alive, but no later command runs for the 0.2 to 0.8 s that a million orders take |
 | Queue the instrument's requests, and serve the others | Reorders one account's requests, and delays a kill |
-| **2,048 units of work for each log entry** | Chosen. The leader logs a timer entry while more is due, so all replicas interleave alike |
+| **512 units of work for each log entry** | Chosen. The leader logs a timer entry while more is due, so all replicas interleave alike |
 
 The price and the quantity are final from the first entry. A cancel or kill meanwhile first executes what the auction cannot
 get from another order at that limit, and then applies; it never waits. New orders for the instrument are rejected.
@@ -37,11 +37,25 @@ get from another order at that limit, and then applies; it never waits. New orde
 Pricing reads totals for each price. Continuous trading keeps none, so a call counts the displayed orders, also over many entries.
 Orders that arrive in a call are hidden in lanes of their own, so the feed's book never crosses.
 
+`engine_benchmark` `measure_auction` has a million orders. Its longest entry takes 0.45 ms with 2 prices, and 0.56 ms with 2,000.
+Pricing is one entry and linear in the prices that cross: with 200,000 it takes 13 to 22 ms, which misses the target, as does each imbalance then.
+
+Short entries were not enough on a cluster. The responder also sends each entry's output, so it fell behind a leader that logged them
+back to back. The leader now spaces them at four times its own time for one. Below, 15 nodes shared four cores of a busy machine, and a
+Python client sent one order at a time during an auction of 500,000 matches. Each row has two runs.
+
+| Units | Paced | Same engine: p99, ms | Maximum | Other engine: maximum | Auction, s |
+|---|---|---|---|---|---|
+| 2,048 | No | 87, 55 | 87, 55 | 4.8, 5.8 | 0.7, 0.8 |
+| 2,048 | Yes | 15, 15 | 25, 23 | 7.8, 10 | 2.0, 1.7 |
+| **512** | **Yes** | 6.3, 4.8 | 11, 7.9 | 5.9, 5.6 | 3.3, 2.9 |
+
 A halt, a call, a band change and the day's end complete a running auction in one log position, because each promises that no
 trade follows its confirmation. That stalls the engine for the rest of the auction.
 
 ## Smaller decisions
 
+- Displaying a remainder releases its surplus, so the next step took it for an uncovered sell and canceled it. Simulator seed 730 found that.
 - The market's halt is one flag at each engine. Halting each instrument would lose which ones had been halted before.
 - Statuses come from the engine, since a volatility call starts there. They follow the trades in the stream, so the checker can compare the two.
 - Trading Status is sent only on request: a released client fails on an unknown report.

@@ -21,3 +21,15 @@ The simulator's model plans each sweep separately, and compares every response.
 
 The first walk of an order that fails costs as much as the orders within its limit, and leaves them in the book. So a client
 can repeat that cost, up to its message rate. Totals for each price would remove it, but every plain order would pay to keep them.
+
+## Cost
+
+These include the auctions' tests on the plain path. Under Callgrind, `engine_benchmark` `match_requests/standard` executes 3.4% more
+instructions in the engine than before (4,006 against 3,874 million). Three alternating runs on a busy machine took 181, 210 and 216 ns a
+request before, and 210, 231 and 221 ns after.
+
+`match_order_type` alternates a maker and a taker. These are medians of seven runs, whose standard deviation reached 20%.
+
+| Plain | Post-only | Fill or kill | Minimum quantity | Market | With a volatility band |
+|---|---|---|---|---|---|
+| 212 ns | 221 | 215 | 205 | 239 | 236 |
