@@ -4,6 +4,7 @@ import itertools
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -130,6 +131,39 @@ def test_migration_resumes_after_a_fault_at_each_step(cluster, tmp_path, system_
         if exit_code == 0:
             break
     assert call_number > 2 * call_step
+
+
+@pytest.mark.parametrize("formats", ARCHIVES)
+def test_each_step_is_synced_before_the_next_one_begins(cluster, tmp_path):
+    """A power loss then leaves what a kill leaves, less some changes of the current step."""
+    trace_path = tmp_path / "trace"
+    subprocess.run(
+        ["strace", f"--output={trace_path}", "--follow-forks", "--decode-fds=path",
+         "--successful-only", "--string-limit=0",
+         "--trace=openat,mkdir,rename,rmdir,unlink,write,pwrite64,ftruncate,fsync,fdatasync",
+         KESTREL, "migrate", cluster.directory],
+        check=True, capture_output=True, timeout=TIMEOUT_SECONDS)
+    path_pattern = re.compile(f'[<"]({re.escape(str(cluster.directory))}/data/[^>"]*)')
+    unsynced_paths = set()
+    step_count = 0
+    for line in trace_path.read_text().splitlines():
+        paths = [Path(path) for path in path_pattern.findall(line)]
+        system_call = line.split()[1].partition("(")[0]
+        if not paths or (system_call == "openat" and "O_CREAT" not in line):
+            continue
+        if system_call in ("fsync", "fdatasync"):
+            unsynced_paths.discard(paths[0])
+        elif system_call in ("write", "pwrite64", "ftruncate"):
+            unsynced_paths.add(paths[0])
+        else:
+            if system_call in ("rename", "rmdir"):
+                assert paths[0] not in unsynced_paths, line
+                if paths[0].name.startswith("migration."):
+                    assert not unsynced_paths, line
+                    step_count += 1
+            unsynced_paths.update(path.parent for path in paths)
+    assert not unsynced_paths
+    assert step_count == 3 * len(list_replicas(cluster))
 
 
 def test_staged_files_are_not_installed_after_the_old_release_has_run(cluster):

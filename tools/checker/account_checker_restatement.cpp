@@ -43,15 +43,18 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   ++state_.shard.result.counts.restatement_count;
   view_session_index_ = restatement.session_index;
   // A kill can cancel the restated orders before the end marker, which then has a later grant.
-  const std::optional<Epoch> min_epoch =
-      restatement.has_live_cancels && view_epoch_ != Epoch{} ? view_epoch_ : restatement.epoch;
+  // The session's first grant still follows that of the previous view.
+  const Sequence first_grant_sequence = restatement.has_live_cancels && view_epoch_ != Epoch{}
+                                            ? balance_check_.find_next_grant_sequence(view_epoch_)
+                                            : kMaxSequence;
   view_epoch_ = restatement.epoch.value_or(view_epoch_);
   min_restatement_epoch_ = restatement.account_epoch.value_or(min_restatement_epoch_);
   engine_log_check_.prune_stale_requests(state_);
   // The fences follow the grant, but can precede `start_sequence` if the client reads late.
   const Sequence grant_sequence =
-      min_epoch ? balance_check_.find_grant_sequence(*min_epoch) : kMaxSequence;
-  const Sequence sequence = std::min(restatement.start_sequence, grant_sequence);
+      restatement.epoch ? balance_check_.find_grant_sequence(*restatement.epoch) : kMaxSequence;
+  const Sequence sequence =
+      std::min({restatement.start_sequence, first_grant_sequence, grant_sequence});
   exposure_check_.check_exposure(state_, {state_.highest_accepted_id, sequence, true, true});
   if (state_.replay.has_net_mode()) {
     exposure_check_.check_exposure(state_, {state_.highest_accepted_id, sequence, false, true});

@@ -35,7 +35,12 @@ bool AccountReplay::apply_transfer(Sequence sequence, Money amount) {
 
 bool AccountReplay::set_balance(Sequence sequence, Money difference) {
   has_set_limit_ = true;
-  return change_balance(sequence, difference, {});
+  if (!change_balance(sequence, difference, {})) {
+    return false;
+  }
+  Money& lowered_amount = periods_.back().lowered_amount;
+  lowered_amount = std::clamp(lowered_amount - difference, Money{}, kMaxBalance);
+  return true;
 }
 
 void AccountReplay::set_mode(Sequence sequence, ExposureMode mode) {
@@ -110,6 +115,14 @@ bool AccountReplay::has_net_mode(Sequence first, Sequence last) const {
                      [this](const Period& period) {
                        return period.mode.value_or(baseline_mode_) == ExposureMode::kNet;
                      });
+}
+
+std::optional<Money> AccountReplay::get_max_excess(Sequence sequence) const {
+  const Period& period = *find_period(sequence);
+  if (period.mode || baseline_mode_ == ExposureMode::kNet) {
+    return std::nullopt;
+  }
+  return period.lowered_amount;
 }
 
 WithdrawalSum AccountReplay::get_withdrawn_amount(Sequence sequence) const {

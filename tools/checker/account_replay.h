@@ -92,6 +92,9 @@ class AccountReplay {
   /// Returns whether a balance or a mode has been set, which can leave the exposure above the
   /// limit.
   [[nodiscard]] bool has_set_limit() const { return has_set_limit_; }
+  /// Returns how far set balances can have left the gross exposure above the balance at
+  /// `sequence`, or std::nullopt if the account may have been in net mode before.
+  [[nodiscard]] std::optional<Money> get_max_excess(Sequence sequence) const;
   /// Returns the sum of the withdrawals through `sequence`.
   [[nodiscard]] WithdrawalSum get_withdrawn_amount(Sequence sequence) const;
 
@@ -103,6 +106,7 @@ class AccountReplay {
     WithdrawalSum withdrawn_amount = 0;
     std::optional<Money> traded_value_at_reset;
     Money position_at_reset;
+    Money lowered_amount;              // By set balances, less what later ones have restored.
     std::optional<ExposureMode> mode;  // Absent for that of the baseline.
   };
 

@@ -23,12 +23,12 @@ struct ShardState {
   bool has_other_clients = false;
   bool is_quiescent = false;
   bool has_new_cancel_on_disconnect = false;  // Some login enabled it after genesis.
-  bool has_firm_kill = false;
-  Sequence stream_sequence{};       // All events through it have been applied.
+  Sequence stream_sequence{};                 // All events through it have been applied.
   Sequence expiry_end_sequence{};   // An order sent before it may have expired with its day.
   std::uint32_t day_number = 0;     // Of the stream's latest market event.
   Sequence halt_cancel_sequence{};  // Of the latest halt that cancels orders.
   Sequence auction_end_sequence{};  // A sell that was sent before it may have ended in an auction.
+  Sequence firm_kill_end_sequence{};  // A firm's kill may have canceled an order sent before it.
   bool has_had_call = false;
   TradingData trading;
   BandHistory bands;

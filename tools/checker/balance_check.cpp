@@ -6,8 +6,9 @@ namespace kestrel::history {
 namespace {
 
 /// In net mode, lag across a day roll can overstate a side beyond the balance.
-bool exceeds_gross_balance(const BalanceAnswer& answer) {
-  return !answer.buy_exposure && answer.reserved + answer.amounts.filled > answer.amounts.balance;
+bool exceeds_gross_balance(const BalanceAnswer& answer, Money max_excess = {}) {
+  return !answer.buy_exposure &&
+         answer.reserved + answer.amounts.filled > answer.amounts.balance + max_excess;
 }
 
 void add_exposure_violation(const AccountState& account, const BalanceAnswer& answer) {
@@ -36,7 +37,8 @@ bool BalanceCheck::apply_event(AccountState& account, const StreamEvent& event) 
   }
   const AccountReplay& replay = account.replay;
   if (replay.get_traded_value() > replay.get_latest_limit() && replay.has_baseline() &&
-      !replay.has_set_limit() && !replay.has_net_mode()) {
+      replay.get_traded_value() - replay.get_latest_limit() >
+          replay.get_max_excess(event.sequence).value_or(Money{INT64_MAX})) {
     const auto [balance, filled] = replay.get_amounts(event.sequence, {});
     account.add_violation(Promise::kExposure, {}, "filled {} exceeds balance {} at sequence {}",
                           format_money(filled), format_money(balance), event.sequence);
@@ -124,6 +126,11 @@ Sequence BalanceCheck::find_grant_sequence(Epoch epoch) const {
   return entry != grant_sequences_.end() ? entry->second : kMaxSequence;
 }
 
+Sequence BalanceCheck::find_next_grant_sequence(Epoch epoch) const {
+  const auto entry = grant_sequences_.upper_bound(epoch);
+  return entry != grant_sequences_.end() ? entry->second : kMaxSequence;
+}
+
 void BalanceCheck::on_answer(AccountState& account, const BalanceAnswer& answer) {
   const auto [balance, filled] = answer.amounts;
   const auto [lowest, highest] = std::minmax({balance, filled, answer.reserved});
@@ -150,7 +157,8 @@ void BalanceCheck::check_pending_answers(AccountState& account, Sequence replaye
 }
 
 void BalanceCheck::check_answer(AccountState& account, const BalanceAnswer& answer) const {
-  if (exceeds_gross_balance(answer) && !account.replay.has_set_limit()) {
+  if (const std::optional<Money> max_excess = account.replay.get_max_excess(answer.sequence);
+      max_excess && exceeds_gross_balance(answer, *max_excess)) {
     add_exposure_violation(account, answer);
   }
   if (answer.epoch > epoch_ || (answer.epoch == epoch_ && !grant_sequences_.empty() &&

@@ -33,6 +33,8 @@ class BalanceCheck {
 
   /// Returns the sequence of the grant of `epoch`, or kMaxSequence if the stream has not shown it.
   [[nodiscard]] Sequence find_grant_sequence(Epoch epoch) const;
+  /// Likewise, for the lowest epoch above `epoch`.
+  [[nodiscard]] Sequence find_next_grant_sequence(Epoch epoch) const;
 
   [[nodiscard]] bool is_awaiting_stream(const AccountState& account) const;
   void finish_checks(AccountState& account, bool has_undelivered_executions);

@@ -78,9 +78,12 @@ bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& ex
   }
   const Cause& cause = excess.cause;
   // A set limit binds from its confirmation, which no history shows, or once the gateway has it.
-  const Sequence first = account.replay.has_set_limit()
-                             ? std::min(cause.send_sequence, excess.gateway_sequence)
-                             : cause.send_sequence;
+  // A reused reservation can be of any earlier limit.
+  const bool may_precede_limit = cause.may_reuse_reservation && account.replay.has_set_limit();
+  Sequence first = cause.send_sequence;
+  if (account.replay.has_set_limit()) {
+    first = may_precede_limit ? Sequence{} : std::min(first, excess.gateway_sequence);
+  }
   // Net exposure never exceeds gross, so it is the measure if either mode may have applied.
   const bool is_net = account.replay.has_net_mode(first, excess.max_sequence);
   const Money exposure = is_net ? excess.net_exposure : excess.exposure;
@@ -90,7 +93,7 @@ bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& ex
     return true;
   }
   if ((is_net && !account.has_all_executions) ||
-      (cause.may_reuse_reservation && account.replay.has_set_limit())) {
+      (may_precede_limit && !account.shard.result.starts_at_genesis)) {
     account.skip_check();
     return true;
   }

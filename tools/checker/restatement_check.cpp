@@ -128,8 +128,9 @@ void RestatementCheck::check_missing_orders(const AccountState& account, OrderId
         std::max({mass_cancel_sequence_, shard.halt_cancel_sequence,
                   shard.bands.find_cancel_sequence(order.symbol_hash, order.side, order.price)});
     const bool may_be_canceled =
-        has_automatic_cancels_ || shard.has_new_cancel_on_disconnect || shard.has_firm_kill ||
-        order.send_sequence < std::max(kill_end_sequence_, shard.expiry_end_sequence) ||
+        has_automatic_cancels_ || shard.has_new_cancel_on_disconnect ||
+        order.send_sequence < std::max({kill_end_sequence_, shard.firm_kill_end_sequence,
+                                        shard.expiry_end_sequence}) ||
         (!is_buy(order.side) && order.send_sequence < shard.auction_end_sequence);
     if (may_be_canceled && order.restated_quantity == 0) {
       order.missing_quantity = 0;

@@ -189,7 +189,7 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
   } else if (event.type == EventType::kInstrumentChanged) {
     state_.bands.add_band(event.sequence, event.get_body<Instrument>());
   } else if (event.type == EventType::kFirmChanged) {
-    state_.has_firm_kill |= event.get_body<FirmChange>().firm.is_killed;
+    apply_firm_change(event);
   } else if (event.type == EventType::kTradingAction) {
     if (event.get_body<TradingAction>().cancels_orders) {
       state_.halt_cancel_sequence = event.sequence;
@@ -201,6 +201,16 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
   } else if (event.type == EventType::kAccountBound) {
     // The login may have cancel-on-disconnect.
     get_account({event.get_body<AccountBinding>().account_id}).allow_automatic_cancels();
+  }
+}
+
+void ShardAccounts::apply_firm_change(const StreamEvent& event) {
+  const Firm firm = event.get_body<FirmChange>().firm;
+  if (firm.is_killed) {
+    killed_firm_ids_.insert(firm.id);
+    state_.firm_kill_end_sequence = kMaxSequence;
+  } else if (killed_firm_ids_.erase(firm.id) > 0 && killed_firm_ids_.empty()) {
+    state_.firm_kill_end_sequence = event.sequence;
   }
 }
 

@@ -49,10 +49,12 @@ class ShardAccounts {
   void apply_engine_records(std::span<const EngineRecord> records);
   void apply_events(std::span<const StreamEvent> events);
   void apply_event(const StreamEvent& event);
+  void apply_firm_change(const StreamEvent& event);
   void apply_status(const StreamEvent& event);
 
   ShardState state_;
   std::set<InstrumentId> crossing_instruments_;
+  std::set<FirmId> killed_firm_ids_;
   std::deque<AccountChecker> accounts_;
   ProbingTable<AccountEntry> accounts_by_id_;
   std::vector<std::vector<AccountSession>> sessions_;  // Indexed by SessionId and UserRefIdx.

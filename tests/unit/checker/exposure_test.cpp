@@ -136,13 +136,29 @@ TEST_P(Scenario, SpendingAWithdrawnAmountIsCaught) {
 TEST_P(Scenario, RestatedOrderThatIsCanceledBeforeTheEndMarkerMayPrecedeAWithdrawal) {
   log_in();
   accept_order(1, {10, 100});
+  publish_event(make_event(EventType::kEpochGranted, kAccount, EpochChange{Epoch{2}}));
+  epoch_ = Epoch{3};
+  publish_event(make_event(EventType::kAccountKilled, kAccount, EpochChange{epoch_}));
+  publish_transfer(EventType::kWithdrawal, 1);
+  publish_event({.account_id = kAccount, .type = EventType::kAccountReinstated});
+  checker_->drain_logs();
+  start_session();  // The login of epoch 2, whose client reads late.
+  restate_order(1, 10);
+  receive_cancel(1, 10);
+  end_restatement();
+  expect_findings({});
+}
+
+TEST_P(Scenario, CancelBeforeTheEndMarkerExcusesNoWithdrawalBeforeTheLogin) {
+  log_in();
+  accept_order(1, {10, 100});
   publish_transfer(EventType::kWithdrawal, 1);
   checker_->drain_logs();
   start_session();
   restate_order(1, 10);
   receive_cancel(1, 10);
   end_restatement();
-  expect_findings({});
+  expect_findings({{Promise::kExposure, "by 0.0001"}});
 }
 
 TEST_P(Scenario, DelayedAckMayPrecedeAWithdrawal) {

@@ -55,5 +55,34 @@ TEST_P(Scenario, LoweredBalanceBindsOnceTheGatewayHasIt) {
   expect_findings({{Promise::kExposure, "order 5: exposure 0.0461 exceeds by 0.0161"}});
 }
 
+TEST_P(Scenario, LoweredBalanceExcusesAnAnswerOnlyUpToTheEarlierBalance) {
+  log_in();
+  publish_event(make_lowering(300));
+  receive_balance(300, kBalance, 0);
+  receive_balance(300, kBalance + 1, 0);
+  expect_findings({{Promise::kExposure, "reserved 0.1001"}});
+}
+
+TEST_P(Scenario, RestoredBalanceBoundsFilledAgain) {
+  log_in();
+  publish_event(make_lowering(300));
+  publish_event(
+      make_event(EventType::kBalanceSet, kAccount, BalanceChange{Money{kBalance}, Money{700}}));
+  accept_order(1, kFullBuy);
+  execute_trade(make_trade(1, 10, 100));
+  publish_transfer(EventType::kWithdrawal, 1);
+  expect_findings({{Promise::kExposure, "filled 0.1000 exceeds balance 0.0999"}});
+}
+
+TEST_P(Scenario, ReplaceAfterASetBalanceStaysWithinTheHighestBalance) {
+  log_in();
+  accept_order(1, kFullBuy);
+  accept_order(2, {2, 1});
+  publish_event(make_lowering(300));
+  checker_->drain_logs();
+  accept_order(3, {.quantity = 1, .price = 1, .original_id = 2});
+  expect_findings({{Promise::kExposure, "order 2"}, {Promise::kExposure, "order 3"}});
+}
+
 }  // namespace
 }  // namespace kestrel::history

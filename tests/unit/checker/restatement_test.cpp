@@ -184,6 +184,20 @@ TEST_P(Scenario, KillSwitchExplainsOnlyEarlierOrders) {
   expect_findings({{Promise::kDurableAck, "order 2"}});
 }
 
+TEST_P(Scenario, FirmKillExplainsOnlyOrdersBeforeItsReinstatement) {
+  log_in();
+  accept_order(1, {});
+  for (const bool is_killed : {true, false}) {
+    publish_event(make_event(EventType::kFirmChanged, kNoAccount,
+                             FirmChange{.firm = {.is_killed = is_killed}}));
+  }
+  log_in();
+  checker_->drain_logs();
+  accept_order(2, {});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 2"}});
+}
+
 TEST_P(Scenario, CancelOnDisconnectExplainsMissingOrders) {
   config_.accounts[0].has_automatic_cancels = true;
   reset_checker();
