@@ -232,3 +232,45 @@ such a reconnect. A new generation has no login records, as a model tester showe
 | The simulator and the audit draw new faults and logins | Every earlier required counter is still required |
 | `scripts/test` runs in stages | It runs every earlier check, and the ASan unit tests. The four disabled clang-tidy checks were not in version 19's `bugprone-*` |
 | Passes of the models, clang-tidy and the mutants are cached | Each key has the script, commands, sources, generated files and Debian packages. No test result of `scripts/test` is cached |
+
+## Changes since a2642da
+
+A model that wrote none of the changes read the differences in `tests`, `tools/checker` and `docs/guarantees.md`. No mutant,
+model case or required counter was deleted. It read the re-anchored mutants, but did not run them. Each restored check has a test
+that fails without it, and none found a defect in the product.
+
+### Weaker, and restored
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| A cancel before the end marker dated a restatement by the previous session's grant | Restated orders above any withdrawal since that grant (P1). Its test had such a history, and no kill | The first grant after that one counts, which is the login's own unless others intervened |
+| One set balance ended the checks of `filled` and of balance answers for that account | Any later excess, also after the balance was restored (P1) | They allow only the amount by which set balances have lowered it |
+| It also ended the exposure check of replaces and restatements | An exposure above every balance that the account ever had (P1) | That is their bound in a history from genesis |
+| One firm's kill excused every missing order of every account from then on | A lost order (P4) | Only orders sent before the reinstatement. Other firms' orders are still excused until then |
+| The migration's tests had kills and errors, but no power loss | A missing sync | `test_each_step_is_synced_before_the_next_one_begins` checks the system calls. It opens no torn state, as the deleted tests did |
+
+### Weaker, and left so
+
+| Change | What is lost |
+|---|---|
+| After a set mode, or in net mode, `filled` and `reserved` are not compared with the balance | The check without a client's reports. The net exposure check needs all executions, and skips an account with several clients |
+| The next request with the id of an [abandoned early order](bugs/abandoned-early-order.md) is ambiguous | That one request's checks of terms, double entry and refusal. The simulator's own checks still cover it |
+| `BackfillsHoleAfterCheckpointInstallWhileEventsContinue` drops the file copies | That a copy in progress delays no checkpoint |
+| A simulated disk stall spares the queue that allocates the marker | Only three unit tests stop that queue, and no random run does |
+| A crashed group of format 1 is tested as one replica's status | Its migration as a group |
+| The migration's test asserts the gateway's closed channel, not the service's callback | That the close applies cancel on disconnect |
+| P4 in `replicated` mode | A stall can leave 15 s of acked orders unsynced, where a full ring of 32 MiB refused orders. Power loss on two replicas then loses more |
+| K36 and a remainder of fix-gateway-clock are inherent limits, not known issues | No promise that held before |
+
+### As strict
+
+| Change | Judgment |
+|---|---|
+| Seed 915 was a false alarm | The abandoned login began 1.7 ms after the other client's grant, so it was the later one, and P4 covers no order that precedes Login Accepted. The other client was told that its own order was not live. The seed fails only before a rebase; there the fix makes it pass with the same traffic digest |
+| `LeaderWithAStalledDiskResigns` has more load and 0.9 s | The same assertions, in less time. `SlowLeaderTest` covers a hung disk whose ring can grow |
+| The libraries' rounds advance to the poll deadline | A new test bounds each delay |
+| An account lookup may return 4,352 events, not 512 | The new design's bound. The test fails without the limit |
+| Supported policies are skipped, and `PriceType` is the unsupported option | The list is explicit, and every other value is still rejected |
+| The simulated listener allows a close inside `on_writable` | As `TcpServer::serve_connection` does. It skips no event of an open connection |
+| The simulator's P1 is split, and the audit has net accounts | The same bound for a gross account without a set balance |
+| A 64k disk for the backup, the log's size from its summary, a wait for a written offset, the action clock, new columns | The same assertions |

@@ -11,4 +11,5 @@ client then used the same id with other terms. The first login still took the ac
 
 Fix: The id of such an order is ambiguous at its next use, like that of any two requests in flight.
 
-Test: `Scenario.EarlyOrderOfAnAbandonedLoginMayEnterUnderAnIdThatAnotherClientUses` fails without the fix. The seed is unchanged.
+Test: `Scenario.EarlyOrderOfAnAbandonedLoginMayEnterUnderAnIdThatAnotherClientUses` fails without the fix. Later changes altered the seed's run, so it no longer
+reaches this case. A [review](../test-replacements.md#changes-since-a2642da) confirmed the cause on the failing run.
