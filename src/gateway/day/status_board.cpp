@@ -27,12 +27,6 @@ ouch::TradingStatus convert_status(const Instrument& instrument, const Instrumen
 
 }  // namespace
 
-StatusBoard::StatusBoard(const ReferenceData& data) : data_{data} {
-  for (const Instrument& instrument : data.get_instruments()) {
-    update_status(instrument.id);
-  }
-}
-
 std::optional<ouch::TradingStatus> StatusBoard::on_event(const StreamEvent& event) {
   if (event.type == EventType::kInstrumentChanged) {
     return update_status(event.get_body<Instrument>().id);
@@ -43,7 +37,11 @@ std::optional<ouch::TradingStatus> StatusBoard::on_event(const StreamEvent& even
   return std::nullopt;
 }
 
-std::vector<ouch::TradingStatus> StatusBoard::list_statuses() const {
+std::vector<ouch::TradingStatus> StatusBoard::list_statuses() {
+  // The gateway's first join loads the reference data without events.
+  for (const Instrument& instrument : data_.get_instruments()) {
+    update_status(instrument.id);
+  }
   std::vector<ouch::TradingStatus> statuses;
   std::ranges::copy_if(statuses_, std::back_inserter(statuses),
                        [](const ouch::TradingStatus& status) { return status.state != kTrading; });

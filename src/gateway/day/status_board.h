@@ -11,12 +11,12 @@ namespace kestrel::gateway {
 /// Each instrument's trading status, as this gateway has announced it to clients.
 class StatusBoard {
  public:
-  explicit StatusBoard(const ReferenceData& data);
+  explicit StatusBoard(const ReferenceData& data) : data_{data} {}
 
   /// The reference data has applied `event`. Returns the status that it has changed, if any.
   [[nodiscard]] std::optional<ouch::TradingStatus> on_event(const StreamEvent& event);
   /// Returns the statuses other than kTrading, and then one with a blank symbol.
-  [[nodiscard]] std::vector<ouch::TradingStatus> list_statuses() const;
+  [[nodiscard]] std::vector<ouch::TradingStatus> list_statuses();
 
  private:
   std::optional<ouch::TradingStatus> update_status(InstrumentId instrument_id);

@@ -40,7 +40,7 @@ class SessionTable {
   void on_market_changed(const StreamEvent& event);
   /// Reports the change of an instrument's status, to the sessions that have asked for it.
   void on_reference_event(const StreamEvent& event);
-  void enable_status_reports(Session& session) const {
+  void enable_status_reports(Session& session) {
     session.enable_status_reports(statuses_.list_statuses());
   }
   /// The reference events that follow are the newest of a skipped range.
