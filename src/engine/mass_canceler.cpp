@@ -68,6 +68,25 @@ void MassCanceler::cancel_instrument(InstrumentId instrument_id, CancelReason re
   cancel_best_orders(instrument_id, [](const Order&) { return true; }, reason);
 }
 
+// Their lane also has the market orders without a cross, which stay.
+void MassCanceler::cancel_auction_orders(InstrumentId instrument_id) {
+  for (const bool is_bid : {true, false}) {
+    const OrderIndex first_index = orders_.get_levels().find_best_order(
+        PriceLevels::get_book_index(instrument_id, is_bid, BookLane::kAuctionOnly));
+    if (first_index == kNoOrder) {
+      continue;
+    }
+    steps_.add_step([this, next_index = first_index]() mutable {
+      const OrderIndex index = std::exchange(
+          next_index, orders_.get_levels().find_next_order(orders_.get_node(next_index)));
+      if (orders_.read_order(index).flags.get_policy().get_cross() != CrossType::kNone) {
+        cancel_order(index, CancelReason::kImmediateOrCancel);
+      }
+      return next_index == kNoOrder;
+    });
+  }
+}
+
 void MassCanceler::cancel_best_orders(InstrumentId instrument_id,
                                       std::function<bool(const Order&)> is_selected,
                                       CancelReason reason) {

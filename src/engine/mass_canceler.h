@@ -31,6 +31,8 @@ class MassCanceler {
   void cancel_outside_band(const Instrument& instrument, CancelReason reason);
   /// The instrument has no cross in progress.
   void cancel_instrument(InstrumentId instrument_id, CancelReason reason);
+  /// Cancels the orders for an opening or a reopening. The instrument has no cross in progress.
+  void cancel_auction_orders(InstrumentId instrument_id);
 
   void on_side_changed(const Order& order);
   /// Call when the order table is replaced.

@@ -16,7 +16,12 @@ void TradingCommands::apply_action(const TradingAction& action) {
   }
   visit_instruments(action.scope, [this, action](InstrumentId instrument_id) {
     if (action.kind == kCall) {
+      const CrossType previous_cross = statuses_.get_status(instrument_id).cross;
       auctioneer_.start_call(instrument_id, action.cross, action.duration_ms * 1ms);
+      if (previous_cross != CrossType::kNone &&
+          previous_cross != statuses_.get_status(instrument_id).cross) {
+        canceler_.cancel_auction_orders(instrument_id);
+      }
     } else if (action.kind == kUncross) {
       auctioneer_.end_call(instrument_id);
     } else {

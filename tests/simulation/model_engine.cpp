@@ -320,6 +320,11 @@ void ModelEngine::apply_action(const TradingAction& action) {
   });
   truth_.environment.coverage["sim_orders_canceled_by_halts"] +=
       order_count - resting_orders_.size();
+  cancel_orders([&](const TrueOrder& order) {
+    const CrossType cross = order.policy.get_cross();
+    return cross != CrossType::kNone && cross != CrossType::kClosing &&
+           cross != phases_.get_cross(order.instrument_id);
+  });
   run_due_auctions();
 }
 
