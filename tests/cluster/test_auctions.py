@@ -9,6 +9,7 @@ from kestrel_client import (
     TimeInForce, TradingStatus, parse_price,
 )
 from kestrel_client.messages import CancelOrder, ReplaceOrder
+from support.cluster import STREAM_KINDS, kill_nodes
 from support.feed import describe_messages, fetch_feeds, request_session
 from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
@@ -92,6 +93,19 @@ def test_client_learns_each_status_once_across_a_failover(cluster, desk):
         assert receive_state(client) == (SYMBOLS[0], "Q")
         desk.apply_action("instrument uncross", SYMBOLS[0])
         assert receive_state(client) == (SYMBOLS[0], "T")
+
+
+def test_restarted_gateway_reports_the_earlier_statuses(cluster, desk):
+    desk.apply_action("instrument call", SYMBOLS[0])
+    desk.apply_action("instrument halt", SYMBOLS[1])
+    kill_nodes(cluster.gateways)
+    cluster.start_nodes()
+    with connect_listener(cluster) as client:
+        desk.apply_action("instrument halt", "SYM002")
+        for expected_state in [(SYMBOLS[0], "Q"), (SYMBOLS[1], "H"), ("SYM002", "H")]:
+            assert receive_state(client) == expected_state
+        desk.apply_action("instrument resume", SYMBOLS[1])
+        assert receive_state(client) == (SYMBOLS[1], "T")
 
 
 def test_opening_auction_survives_every_failover(cluster, desk):
@@ -273,3 +287,49 @@ def test_new_generation_keeps_halts_rules_and_calls(cluster, desk):
     assert desk.apply_action("instrument uncross", SYMBOLS[0])["auction_quantity"] == 1
     status = fetch_status(desk)
     assert (status["phase"], status["market_collar_bps"]) == ("closed", 7)
+
+
+def test_order_for_one_auction_never_executes_in_another(cluster, desk):
+    buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
+    desk.apply_action("instrument call --auction opening", SYMBOLS[0])
+    opening_id = buyer.enter_order(1, price=MARKET_PRICE, cross="O")
+    market_id = buyer.enter_order(2, price=MARKET_PRICE)
+    limit_id = buyer.enter_order(3, cross="O")
+    opening_sell_id = seller.enter_order(4, side="S", cross="O")
+    seller.enter_order(9, side="S", cross="C")
+    desk.apply_action("instrument call --auction opening", SYMBOLS[0])
+    buyer.wait_for_exposure(reserved=3 * UPPER_BAND + 3 * PRICE)
+
+    desk.apply_action("market call --auction closing")
+    assert desk.apply_action("instrument uncross", SYMBOLS[0])["auction_quantity"] == 2
+    for order_id in [opening_id, limit_id]:
+        buyer.expect_report(Canceled, order_id=order_id, reason="I")
+    buyer.expect_report(Executed, order_id=market_id, quantity=2, liquidity="C")
+    seller.expect_report(Canceled, order_id=opening_sell_id, quantity=4, reason="I")
+    buyer.wait_for_exposure(filled=2 * PRICE)
+
+
+@pytest.mark.parametrize("call_kind", ["volatility", "second", pytest.param(
+    "first", marks=pytest.mark.xfail(reason="replace-before-call-notice", strict=True,
+                                     raises=pytest.fail.Exception))])
+def test_sell_replaced_before_its_gateway_learns_of_the_call_takes_part(start_exchange, call_kind):
+    cluster = start_exchange("stream.silence_timeout=600s")
+    desk, price = RiskDesk(cluster), parse_price("103")
+    if call_kind == "volatility":
+        desk.apply_action("market set-rules --volatility-bps 200 --volatility-call-ms 600000")
+    elif call_kind == "second":
+        desk.apply_action("instrument call", SYMBOLS[0])
+        desk.apply_action("instrument uncross", SYMBOLS[0])
+    buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
+    order_id = seller.enter_order(1, side="S", price=price)
+    cluster.gateways[1].set_fault_rules({"kinds": STREAM_KINDS, "drop": 1})
+    if call_kind != "volatility":
+        desk.fetch_json("instrument call", SYMBOLS[0])
+    buyer.enter_order(2, price=parse_price("104"))
+    seller.send_requests(ReplaceOrder(order_id, seller.allocate_order_id(), 1, price))
+    seller.expect_report(Replaced)
+    cluster.gateways[1].set_fault_rules()
+    if desk.apply_action("instrument uncross", SYMBOLS[0])["auction_quantity"] != 1:
+        pytest.fail(f"the replaced sell got {seller.receive_report()}")
+    seller.expect_report(Executed, price=parse_price("104"))
+    seller.wait_for_exposure(filled=parse_price("104"))

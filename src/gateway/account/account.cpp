@@ -24,6 +24,15 @@ bool may_await_auction(ExecutionPolicy policy, InstrumentId instrument_id,
          data.get_trading_data().is_in_call(instrument_id);
 }
 
+/// Returns whether the instrument uses calls. Its engine and the feed can then have one that the
+/// stream has yet to report.
+bool uses_calls(InstrumentId instrument_id, const ReferenceData& data) {
+  const TradingData& trading = data.get_trading_data();
+  return trading.get_status(instrument_id).auction_count != 0 ||
+         (!trading.get_rule_table().is_empty() &&
+          trading.get_rule_table().get_rules(instrument_id).volatility_bps != 0);
+}
+
 /// A market order is checked and reserved at the band's highest price, on both sides.
 Price select_price(const ClientRequest& request, const Instrument& instrument) {
   if (request.policy.is_market()) [[unlikely]] {
@@ -274,6 +283,9 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
   const bool may_wait =
       may_await_auction(original->policy, instrument.id, get_context().reference_data);
   Order order = make_replacement(*original, request, select_price(request, instrument), may_wait);
+  if (!is_buy(order.side) && uses_calls(instrument.id, get_context().reference_data)) {
+    order.may_take_liquidity = true;  // So that it reserves for any auction price.
+  }
   const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
   const Price old_price =
       original->may_take_liquidity ? original->price : original->get_reserve_price();
