@@ -16,6 +16,7 @@ from support.session import FULL_QUANTITY, PRICE, SYMBOLS, RawSession, open_sess
 MAX_QUANTITY = 999_999
 MAX_PRICE = parse_price("199999.99")
 MINIMUM_QUANTITY_OPTION = ((3, (100).to_bytes(4, "big")),)
+MAX_FLOOR_OPTION = ((5, (100).to_bytes(4, "big")),)
 
 INVALID_ORDERS = [
     ({"quantity": 0}, RejectReason.INVALID_QUANTITY),
@@ -25,7 +26,7 @@ INVALID_ORDERS = [
     ({"price": 0}, RejectReason.INVALID_PRICE),
     ({"price": MAX_PRICE, "quantity": MAX_QUANTITY}, RejectReason.OUTSIDE_PRICE_BAND),
     ({"price": MAX_PRICE + 1}, RejectReason.INVALID_PRICE),
-    ({"price": 2**31 - 1}, RejectReason.INVALID_PRICE),  # An OUCH market order.
+    ({"price": 2**31 - 2}, RejectReason.INVALID_PRICE),  # One below the price of a market order.
     ({"price": 2**32 + PRICE}, RejectReason.INVALID_PRICE),  # Valid if truncated to 32 bits.
     ({"price": 2**63, "quantity": 2}, RejectReason.INVALID_PRICE),  # The product wraps to 0.
     ({"price": parse_price("89.99")}, RejectReason.OUTSIDE_PRICE_BAND),
@@ -41,7 +42,8 @@ INVALID_ORDERS = [
     ({"capacity": "X"}, RejectReason.INVALID_CAPACITY),
     ({"sweep": "Y"}, RejectReason.SWEEP_NOT_ALLOWED),
     ({"cross": "O"}, RejectReason.INVALID_CROSS),
-    ({"extra_options": MINIMUM_QUANTITY_OPTION}, RejectReason.UNSUPPORTED_OPTION),
+    ({"extra_options": MINIMUM_QUANTITY_OPTION}, RejectReason.INVALID_MINIMUM_QUANTITY),
+    ({"extra_options": MAX_FLOOR_OPTION}, RejectReason.UNSUPPORTED_OPTION),
     ({"account_index": 1}, RejectReason.ACCOUNT_NOT_AUTHORIZED),
     ({"account_index": 255}, RejectReason.ACCOUNT_NOT_AUTHORIZED),
 ]
