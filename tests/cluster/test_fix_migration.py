@@ -10,9 +10,9 @@ from support.fix import (Adapter, RawConnection, log_on, make_order, make_status
                          wait_for_next_second)
 from support.risk_desk import RiskDesk
 from support.session import open_session
+from support.stored_data import FIXTURE_DIRECTORY
 from support.waiting import wait_until
-from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa: F401
-                              stopped_cluster, stored_cluster)
+from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1",
                     "03d0eda": "U00005-1", "1d88627": "U00005-1"}
