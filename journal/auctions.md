@@ -62,3 +62,9 @@ trade follows its confirmation. That stalls the engine for the rest of the aucti
 - A timed call's extension is a hash of the log time. It needs no new entry, and no client sees those nanoseconds.
 - The volatility anchor is a trade's price that is renewed every 5 minutes. A moving mean would cost each trade an update.
 - The closing band applies at once instead of at the day's start, so that an operator can override it overnight.
+
+## FIX status is opt-in
+
+SecurityStatus first went to every session. Each stored fixture has a halted instrument, so after an upgrade a client of 0.3.1 got
+a message type that it had never seen, and the upgrade tests failed. The adapter now needs `--security-status`. A subscription for
+each session, by SecurityStatusRequest (35=e), would suit an adapter with mixed clients better, and is not built.

@@ -15,6 +15,9 @@ struct AdapterContext {
   Runtime& runtime;
   std::string currency;
   Metrics& metrics;
+  /// Off by default, because a client may reject a message type that it has not asked for. Turn it
+  /// on once all clients accept 35=f. See journal/auctions.md.
+  bool reports_security_status = false;
   std::uint64_t client_token = database.get_client_token();
   ClockReading now = runtime.read_clocks();  // Read before the input of each round.
   int slice_size = kMaxSliceSize;  // Of this round. It is lower if many connections are busy.

@@ -24,7 +24,7 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
                .run = context.runtime.draw_run(),
                .client_token = context.client_token ^ std::hash<std::string>{}(get_username()),
                .max_output_delay = Duration::max(),
-               .reports_trading_status = true},
+               .reports_trading_status = context.reports_security_status},
               *this,
               tracker_,
               this},

@@ -26,6 +26,7 @@ struct Options {
   std::uint16_t http_port = 0;
   std::string name = "fix";
   std::string currency = "USD";
+  bool reports_security_status = false;
   /// Cuts an order's median round trip from 1.8 to 1.0 ms, but raises p99 and gains no throughput.
   /// Off because a power loss can then repeat reports. Turn it on only in test environments. See
   /// journal/fix-adapter.md.
@@ -144,7 +145,8 @@ Result<> run_adapter(const Options& options) {
   KESTREL_RETURN_IF_ERROR(database);
 
   SystemRuntime runtime{std::move(*resolvers)};
-  AdapterContext context{**database, runtime, options.currency, metrics};
+  AdapterContext context{**database, runtime, options.currency, metrics,
+                         options.reports_security_status};
   HttpServer http_server;
   if (options.http_port != 0) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
@@ -170,6 +172,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--name", options.name, "Node name in logs and metrics")->capture_default_str();
   app.add_option("--currency", options.currency, "The only Currency (15) that orders may name")
       ->capture_default_str();
+  app.add_flag("--security-status", options.reports_security_status,
+               "Send every session a SecurityStatus (35=f) for each halt, call and close");
   app.add_flag("--no-fsync", options.is_fsync_disabled,
                "For test environments: a power loss can then lose recent state and repeat reports");
 }
