@@ -41,7 +41,7 @@ INVALID_ORDERS = [
     ({"display": "N"}, RejectReason.INVALID_DISPLAY),
     ({"capacity": "X"}, RejectReason.INVALID_CAPACITY),
     ({"sweep": "Y"}, RejectReason.SWEEP_NOT_ALLOWED),
-    ({"cross": "O"}, RejectReason.INVALID_CROSS),
+    ({"cross": "S"}, RejectReason.INVALID_CROSS),
     ({"extra_options": MINIMUM_QUANTITY_OPTION}, RejectReason.INVALID_MINIMUM_QUANTITY),
     ({"extra_options": MAX_FLOOR_OPTION}, RejectReason.UNSUPPORTED_OPTION),
     ({"account_index": 1}, RejectReason.ACCOUNT_NOT_AUTHORIZED),
