@@ -247,6 +247,9 @@ def test_rules_of_an_instrument_override_those_of_the_market(cluster, desk):
 
 
 def test_fix_client_trades_in_auctions_and_gets_each_status(fix_adapter):
+    fix_adapter.stop_process()
+    fix_adapter.command.append("--security-status")
+    fix_adapter.start_process()
     desk, symbol = RiskDesk(fix_adapter.cluster), SYMBOLS[0]
     initiator = fix_adapter.start_initiator().wait_for_logon()
     initiator.enter_order("close", TimeInForce=7, OrdType=1, Price=None, OrderQty=2)
