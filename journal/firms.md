@@ -28,6 +28,19 @@ would need a report for every release. It is a reference event, so queries, chec
 
 A next day's balance counts from when it is set, so that a market open never has to refuse one.
 
+## Switching to gross mode
+
+Net use never exceeds gross use, so only this direction can raise an account's credit. The first version measured it afterwards, and a model
+tester got 6M of use under a limit of 2M.
+
+| Option | Result |
+|---|---|
+| Check the stream's `filled` and a bound of the open orders | Unsafe: nothing bounds the turnover that precedes the engines' confirmation |
+| Block the account, measure, then commit or undo | Not built. It is a kill and a reinstatement with more states |
+| **Use `filled` after a confirmed kill or close, and otherwise `kMaxFilled`** | A firm with a limit refuses the switch of an account that can trade |
+
+That bound is retained until the engines report, so a limit or a firm that is set meanwhile counts it too.
+
 ## Moving credit
 
 It is a withdrawal whose commit also publishes the deposit. The model rejects three shortcuts: not reserving it, committing a decision that

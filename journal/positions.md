@@ -37,7 +37,11 @@ The first version kept limits and positions in `std::map`s, and read the fence r
 1,490 ns, against 520 to 760 ns without limits, on a busy host. Now the maps are flat, and the replies are read once. With position limits
 on every account, `replay_gateway_with/position_limits` runs 24% more instructions than `replay_gateway` (2,722 against 2,201 million).
 
-## A known difference from request order
+## Request order
 
-A cancel that overtakes a held order can make room for it under a position limit, which it cannot under a balance. The limit still holds,
-because the cancel has been committed. Excluding it would need the later releases by instrument.
+At first, a cancel that overtook a held order could make room for it under a position limit, which it cannot under a balance.
+
+| Option | Result |
+|---|---|
+| Keep later releases by instrument and side, as `ReleaseBound` keeps amounts | Not built. No cancel waits, but each held request needs a map |
+| **The reduction conflicts with held requests of its instrument and side, if that side has a limit** | One lookup, only while a request is held. The cancel waits for its turn, as for a crossing order, with the same 50 ms timeout in an outage |

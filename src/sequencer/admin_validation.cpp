@@ -17,13 +17,6 @@ RequestStatus check_limits(const AccountLimits& limits) {
   return is_valid ? kOk : kInvalidArgument;
 }
 
-RequestStatus check_mode(ExposureMode mode, const ExchangeState& state) {
-  if (mode == ExposureMode::kNet) {
-    return state.supports_net_mode() ? kOk : kGenerationTooOld;
-  }
-  return mode == ExposureMode::kGross ? kOk : kInvalidArgument;
-}
-
 RequestStatus check_instrument_id(InstrumentId instrument_id, const ExchangeState& state) {
   return to_underlying(instrument_id) < state.get_reference_data().get_instruments().size()
              ? kOk
@@ -69,7 +62,7 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kBalanceSet:
       return complete_balance_change(event, *ledger, state);
     case EventType::kExposureModeSet:
-      return check_mode(event.get_body<ExposureMode>(), state);
+      return check_mode_change(event.get_body<ExposureMode>(), *ledger, state);
     case EventType::kFirmAssigned:
       return complete_firm_assignment(event, *ledger, state);
     case EventType::kLimitsChanged: {

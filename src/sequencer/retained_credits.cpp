@@ -17,20 +17,31 @@ void retain_credit(ExchangeState& state, AccountId account_id, Money amount) {
 
 }  // namespace
 
+// Net use never exceeds gross use, but bounds no turnover. After a confirmed kill or close, no
+// order is open and the stream has every trade.
+Money compute_max_use(const AccountLedger& ledger, ExposureMode mode, const ExchangeState& state) {
+  const Money max_use =
+      std::max(ledger.balance, state.get_risk_settings().get_retained_credit(ledger.account_id));
+  if (!ledger.is_net() || mode == ExposureMode::kNet) {
+    return max_use;
+  }
+  const bool is_filled_final = (ledger.is_killed && !ledger.is_kill_pending) ||
+                               state.get_market().phase == MarketPhase::kClosed;
+  return is_filled_final ? std::max(max_use, ledger.filled) : kMaxFilled;
+}
+
 void RetainedCredits::begin_measurement(ExchangeState& state, const StreamEvent& event,
                                         EngineMask engines) {
   const AccountId account_id = event.account_id;
-  Money max_use = std::max(state.find_ledger(account_id)->balance,
-                           state.get_risk_settings().get_retained_credit(account_id));
-  if (event.type == EventType::kExposureModeSet) {
-    max_use = kMaxFilled;  // The use in one mode does not bound that in the other.
-  } else if (event.get_body<BalanceChange>().balance < max_use) {
+  const AccountLedger ledger = *state.find_ledger(account_id);
+  const bool is_mode_change = event.type == EventType::kExposureModeSet;
+  const Money max_use = compute_max_use(
+      ledger, is_mode_change ? event.get_body<ExposureMode>() : ledger.limits.exposure_mode, state);
+  if (max_use > (is_mode_change ? ledger.balance : event.get_body<BalanceChange>().balance)) {
     retain_credit(state, account_id, max_use);
   }
-  Measurement& measurement = measurements_[account_id];
-  measurement = {.sequence = state.get_last_sequence() + 1,
-                 .awaited_engines = engines,
-                 .max_use = std::max(max_use, measurement.max_use)};
+  measurements_[account_id] = {
+      .sequence = state.get_last_sequence() + 1, .awaited_engines = engines, .max_use = max_use};
 }
 
 void RetainedCredits::on_usage_report(ExchangeState& state, EngineId engine_id,

@@ -7,6 +7,11 @@
 
 namespace kestrel {
 
+/// Returns a bound of the account's use in `mode` that needs no engine's report, or else
+/// kMaxFilled.
+[[nodiscard]] Money compute_max_use(const AccountLedger& ledger, ExposureMode mode,
+                                    const ExchangeState& state);
+
 /// Keeps each account's use at most at its balance or its retained credit, so that its firm cannot
 /// grant the same credit twice. A lowered balance first retains all of the old one. Each engine
 /// reports the account's counters when it applies the change, and their sum then replaces it: from

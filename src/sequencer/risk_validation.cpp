@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "sequencer/retained_credits.h"
+
 namespace kestrel {
 namespace {
 
@@ -152,6 +154,18 @@ RequestStatus complete_balance_change(StreamEvent& event, const AccountLedger& l
   }
   event.set_body(BalanceChange{balance, balance - ledger.balance});
   return check_new_balance(ledger, balance, state);
+}
+
+RequestStatus check_mode_change(ExposureMode mode, const AccountLedger& ledger,
+                                const ExchangeState& state) {
+  if (mode == ExposureMode::kNet) {
+    return state.supports_net_mode() ? kOk : kGenerationTooOld;
+  }
+  if (mode != ExposureMode::kGross) {
+    return kInvalidArgument;
+  }
+  const Money increase = compute_increase(ledger, compute_max_use(ledger, mode, state), state);
+  return check_firm_limit(ledger.firm_id, increase.units, state);
 }
 
 RequestStatus complete_next_balance(StreamEvent& event, const ExchangeState& state) {

@@ -19,6 +19,9 @@ namespace kestrel {
 
 [[nodiscard]] RequestStatus complete_balance_change(StreamEvent& event, const AccountLedger& ledger,
                                                     const ExchangeState& state);
+/// Refuses a `mode` unless the account's use in it is known to fit the firm's limit.
+[[nodiscard]] RequestStatus check_mode_change(ExposureMode mode, const AccountLedger& ledger,
+                                              const ExchangeState& state);
 [[nodiscard]] RequestStatus complete_next_balance(StreamEvent& event, const ExchangeState& state);
 [[nodiscard]] RequestStatus complete_position_limit(StreamEvent& event, const ExchangeState& state);
 [[nodiscard]] RequestStatus complete_instrument_limits(StreamEvent& event, KeptFields kept_fields,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from kestrel_client import Canceled, RejectReason
+from kestrel_client import Canceled, Executed, RejectReason
 from kestrel_client.messages import CancelOrder
 from support.cluster import kill_nodes
 from support.recovery import start_new_generation
@@ -89,6 +89,26 @@ def test_lowering_a_used_balance_frees_only_its_unused_part(cluster, desk, firm)
     desk.end_day()
     desk.start_day()
     assert desk.fetch_json("firm show", firm)["available_credit"] == "600000.0000"
+
+
+@pytest.mark.parametrize("stop_command", ["account kill 1", "day end --current"])
+def test_switch_to_gross_mode_stays_within_the_limit(cluster, desk, firm, stop_command):
+    desk.run_command("account set-mode 1 net")
+    session, other = open_session(cluster), open_session(cluster, 99)
+    for side, other_side in ("BS", "SB"):
+        session.enter_order(10_000, side=side)
+        other.execute_order(10_000, side=other_side)
+        session.expect_report(Executed)
+    desk.run_command("firm set-limit ACME 3000000")
+    desk.expect_refusal("firm_limit_exceeded", "account set-mode 1 gross")  # It can still trade.
+
+    desk.run_command(stop_command)
+    desk.run_command("firm set-limit ACME 2999999")
+    desk.expect_refusal("firm_limit_exceeded", "account set-mode 1 gross")
+    assert desk.fetch_json("account show 1")["mode"] == "net"
+    desk.run_command("firm set-limit ACME 3000000")
+    desk.run_command("account set-mode 1 gross")
+    assert desk.fetch_json("firm show", firm)["available_credit"] == "0.0000"
 
 
 def test_unconfirmed_lowering_frees_nothing(cluster, desk, firm):

@@ -372,13 +372,8 @@ void AdminClient::check_success(const Request& request, Sequence reply_sequence)
                    request_id, part_sequence);
   }
   truth_.controls.on_confirmation(expected, sequence);
-  const bool sets_limit = expected.type == kBalanceSet || expected.type == kExposureModeSet;
-  if (sets_limit && truth_.committed_sequence <= truth_.get_last_sequence()) {
-    TrueAccount& account = truth_.accounts.at(expected.account_id);
-    account.is_use_unmeasured &= account.limit_sequence != sequence;
-    truth_.check_exposure(expected.account_id);
-  }
-  if (sets_limit || expected.type == kPositionLimitSet || expected.type == kInstrumentLimitsSet ||
+  if (expected.type == kBalanceSet || expected.type == kExposureModeSet ||
+      expected.type == kPositionLimitSet || expected.type == kInstrumentLimitsSet ||
       is_firm_action(expected, FirmAction::kKill) ||
       is_firm_action(expected, FirmAction::kSuspend) || expected.type == kAccountKilled ||
       expected.type == kMassCancelOrdered || expected.type == kLimitsChanged ||

@@ -107,10 +107,9 @@ void GroundTruth::check_exposure(AccountId account_id) {
   account.exposure_samples.push_back({environment.scheduler.get_time(), account.get_exposure()});
   const TrueLedger& ledger = account.get_ledger();
   environment.checks.require(
-      account.is_use_unmeasured ||
-          account.get_use() <= std::max(ledger.balance, account.retained_credit),
-      Check::kExposure, "account {} uses {} in {} mode, with balance {} and retained credit {}",
-      account_id, account.get_use(), ledger.is_net() ? "net" : "gross", ledger.balance,
+      account.get_use() <= std::max(ledger.balance, account.retained_credit), Check::kExposure,
+      "account {} uses {} in {} mode, with balance {} and retained credit {}", account_id,
+      account.get_use(), ledger.is_net() ? "net" : "gross", ledger.balance,
       account.retained_credit);
 }
 

@@ -126,9 +126,6 @@ struct TrueAccount {
   Sequence kill_sequence{};  // Of the event that last set `is_killed`.
   std::int64_t retained_credit = 0;
   std::optional<std::int64_t> next_balance;
-  Sequence limit_sequence{};  // Of the newest kBalanceSet or kExposureModeSet.
-  /// The mode has changed, and the change at `limit_sequence` is not confirmed yet.
-  bool is_use_unmeasured = false;
 };
 
 /// The state of the exchange according to its committed logs. ModelEngine and StreamModel write

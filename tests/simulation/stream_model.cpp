@@ -74,19 +74,16 @@ std::int64_t StreamModel::sum_credit(FirmId firm_id) const {
   return credit;
 }
 
-// A switch to gross mode can retain more, and a credit move first ends its donor's retention.
+// A credit move first ends its donor's retention, so that event does not lower the bound.
 void StreamModel::check_firm_limits(const StreamEvent& event) {
   for (const Firm& firm : truth_.firms | std::views::drop(1)) {
     const std::int64_t credit = sum_credit(firm.id);
     std::int64_t& previous_credit = firm_credits_.try_emplace(firm.id, credit).first->second;
-    if (event.type == EventType::kCreditRetained) {
-      previous_credit = std::max(previous_credit, credit);
-      continue;
-    }
     checks_.require(firm.limit == Money{} || credit <= std::max(firm.limit.units, previous_credit),
                     Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}",
                     event.sequence, firm.id, credit, firm.limit.units);
-    previous_credit = credit;
+    previous_credit =
+        event.type == EventType::kCreditRetained ? std::max(previous_credit, credit) : credit;
   }
 }
 
@@ -122,14 +119,11 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
       break;
     case EventType::kBalanceSet:
       ledger.balance = event.get_body<BalanceChange>().balance.units;
-      account.limit_sequence = event.sequence;
       truth_.environment.coverage["sim_balances_set_below_use"] +=
           account.get_available() < 0 ? 1 : 0;
       break;
     case EventType::kExposureModeSet:
       ledger.limits.exposure_mode = event.get_body<ExposureMode>();
-      account.limit_sequence = event.sequence;
-      account.is_use_unmeasured = true;
       break;
     case EventType::kAccountCreated:
       ledger.instrument_limits = truth_.instrument_limits;

@@ -51,13 +51,22 @@ ErrorKind get_error_kind(RequestStatus status) {
   }
 }
 
+std::string_view describe_refusal_cause(RequestStatus status, const AdminRequest& request) {
+  if (status == RequestStatus::kFirmLimitExceeded &&
+      request.event.type == EventType::kExposureModeSet) {
+    return "gross mode counts all fills of the day, which could exceed the firm's limit; it needs "
+           "a killed account or an ended day, and `filled` within that limit";
+  }
+  return describe_status(status);
+}
+
 }  // namespace
 
 ApiError Submission::describe_refusal(const AdminReply& reply) const {
   return {
       get_error_kind(reply.status),
       fmt::format("{}: {}{}", format_subject(reply.refused_index, batch.at(reply.refused_index)),
-                  describe_status(reply.status),
+                  describe_refusal_cause(reply.status, batch.at(reply.refused_index)),
                   reply.is_duplicate ? " (the earlier outcome of this request id)" : "")};
 }
 

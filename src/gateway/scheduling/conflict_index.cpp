@@ -92,6 +92,11 @@ bool ConflictIndex::has_conflict(OrderId order_id, BookSide side, Price price) c
          has_crossing_order(side, price);
 }
 
+bool ConflictIndex::has_order_request(BookSide side) const {
+  const auto entry = prices_.lower_bound({side, Price{}});
+  return entry != prices_.end() && entry->first == side;
+}
+
 bool ConflictIndex::is_order_named(OrderId order_id) const {
   const auto entry = orders_.find(order_id);
   return entry != orders_.end() && entry->second.request_count > 0;

@@ -91,8 +91,16 @@ void ReductionScheduler::retry_reductions(OrderId order_id) {
   }
 }
 
+// PositionCheck counts a release at once, so none may precede a held request under the same limit.
 bool ReductionScheduler::has_conflict(const Order& order) const {
-  return conflicts_.has_conflict(order.id, get_book_side(order), order.price);
+  const BookSide side = get_book_side(order);
+  const PositionLimit* const limit =
+      context_.reference_data.get_risk_settings().find_position_limit(orders_.get_account_id(),
+                                                                      order.instrument_id);
+  const bool is_limited = limit != nullptr && (side.is_buy ? limit->max_long : limit->max_short) !=
+                                                  PositionLimit::kUnlimited;
+  return conflicts_.has_conflict(order.id, side, order.price) ||
+         (is_limited && conflicts_.has_order_request(side));
 }
 
 BookSide ReductionScheduler::get_book_side(const Order& order) const {

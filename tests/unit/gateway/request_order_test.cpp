@@ -73,6 +73,36 @@ TEST_F(RequestOrderTest, LaterCancelDoesNotFundAnEarlierOrder) {
               ElementsAre("accepted 2 1", "rejected 3 insufficient_balance"));
 }
 
+/// Order 1 rests at engine 0 with 4 of the limit's 5 shares, and a request is pending at engine 1.
+class PositionLimitOrderTest : public RequestOrderTest {
+ protected:
+  TestClient start_limited_session() {
+    genesis.accounts[0].balance = Money{10'000};
+    change_reference_data(EventType::kPositionLimitSet,
+                          PositionLimit{.account_id = kAccountId, .max_long = 5});
+    TestClient client = start_session();
+    EXPECT_THAT(client.execute_requests(make_buy(1, 4), make_sell(2, 1, 110)),
+                ElementsAre("accepted 1 4", "accepted 2 1"));
+    delay_engine(1);
+    client.execute_requests(make_buy(3, 1, 100, kEngine1Symbol));
+    return client;
+  }
+};
+
+TEST_F(PositionLimitOrderTest, LaterCancelDoesNotAdmitAnEarlierOrder) {
+  TestClient client = start_limited_session();
+  EXPECT_THAT(client.execute_requests(make_buy(4, 2), make_cancel(1), make_cancel(2)),
+              ElementsAre("canceled 2 1 U"));
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("accepted 3 1", "rejected 4 position_limit", "canceled 1 4 U"));
+}
+
+TEST_F(PositionLimitOrderTest, LaterMassCancelDoesNotAdmitAnEarlierOrder) {
+  TestClient client = start_limited_session();
+  client.execute_requests(make_buy(4, 2), make_mass_cancel(5, Side::kBuy));
+  EXPECT_THAT(release_engine(client), Contains("rejected 4 position_limit"));
+}
+
 TEST_F(RequestOrderTest, CancelWaitsForAHeldReplaceOfItsOrder) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));

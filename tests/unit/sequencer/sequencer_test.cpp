@@ -1019,6 +1019,28 @@ TEST_F(FirmTest, CreditFallsOnlyWithEveryEnginesReportOfTheNewestChange) {
   EXPECT_EQ(get_credit(), 700);
 }
 
+TEST_F(FirmTest, SwitchToGrossModeRetainsAllCreditUntilItsUseIsMeasured) {
+  change_firm(1, FirmAction::kSetLimit);
+  send_request(2, make_event(EventType::kExposureModeSet, kAccount, ExposureMode::kNet));
+  send_request(3, make_event(EventType::kExposureModeSet, kAccount, ExposureMode::kGross));
+  const Sequence sequence = events_.back().sequence;
+  change_firm(4, FirmAction::kSetLimit, Money{3'000});
+  send_request(5, make_event(EventType::kDeposit, kOtherAccount, Transfer{.amount = Money{1}}));
+  EXPECT_EQ(get_credit(), kMaxFilled.units);
+  EXPECT_EQ(events_.back().type, EventType::kFirmChanged);
+  report_usage(0, sequence, 700);
+  report_usage(1, sequence, 800);
+  EXPECT_EQ(get_credit(), 1'500);
+}
+
+TEST_F(FirmTest, RepeatedModeCannotRaiseTheCredit) {
+  send_request(1, make_event(EventType::kExposureModeSet, kAccount, ExposureMode::kGross));
+  const Sequence sequence = events_.back().sequence;
+  report_usage(0, sequence, 700);  // Reports can count a trade twice.
+  report_usage(1, sequence, 800);
+  EXPECT_EQ(get_credit(), 1'000);
+}
+
 TEST_F(FirmTest, CreditMoveIsCheckedAgainAtItsCommit) {
   acquire_account(kGatewayA);
   send_request(1, make_event(EventType::kWithdrawal, kAccount,
