@@ -16,3 +16,8 @@ the default transport. Repairs and the account services still use UDP.
 - Each record costs its reader a cache miss, so trades and events are collected for 50 µs, as acks are. An order waits for them only if
   its account is at its limit.
 - One ring that all gateways read was not built: each would still filter the whole stream.
+
+## Result
+
+The receive threads fell from 180 ns an order at 5M orders/s to under 20 at 6M, and [five runs at 6M](capacity.md) had no stream gap. Those runs also had the
+optimized build and another CPU layout, so this change's own effect on latency is not measured.
