@@ -130,6 +130,7 @@ constexpr const char* kConvertVersion5Tables = R"(
   ALTER TABLE logins ADD granted_epoch DEFAULT 0;
   DELETE FROM deferred_messages WHERE queue NOT IN (0, 2);
   ALTER TABLE orders ADD imported_reference DEFAULT 0;
+  CREATE TABLE suspended_symbols (username, symbol, PRIMARY KEY (username, symbol)) WITHOUT ROWID;
 )";
 
 constexpr char kFieldDelimiter = '\x01';

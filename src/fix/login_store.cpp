@@ -97,6 +97,21 @@ std::optional<DeferredRequest> LoginStore::pop_deferred_request() {
   return request;
 }
 
+void LoginStore::set_symbol_suspended(const std::string& symbol, bool is_suspended) {
+  database_.execute_statement(
+      is_suspended ? "REPLACE INTO suspended_symbols VALUES (?, ?)"
+                   : "DELETE FROM suspended_symbols WHERE username = ? AND symbol = ?",
+      username_, symbol);
+}
+
+std::vector<std::string> LoginStore::list_suspended_symbols() {
+  std::vector<std::string> symbols;
+  database_.query_rows(
+      "SELECT symbol FROM suspended_symbols WHERE username = ?",
+      [&](SQLite::Statement& row) { read_columns(row, symbols.emplace_back()); }, username_);
+  return symbols;
+}
+
 void LoginStore::delete_expired_rows() {
   may_have_expired_rows_ = false;
   const auto delete_rows = [&](const char* sql, std::int64_t bound) {

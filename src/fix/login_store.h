@@ -73,6 +73,10 @@ class LoginStore {
   [[nodiscard]] bool has_cancel_on_disconnect() const { return state_.has_cancel_on_disconnect; }
   void set_cancel_on_disconnect(bool is_enabled) { state_.has_cancel_on_disconnect = is_enabled; }
 
+  /// A symbol is suspended while its last SecurityStatus to this login is other than trading.
+  void set_symbol_suspended(const std::string& symbol, bool is_suspended);
+  [[nodiscard]] std::vector<std::string> list_suspended_symbols();
+
   /// Returns a new order of this adapter, which is not yet saved.
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
   void save_order(const Order& order);

@@ -121,6 +121,8 @@ bool OrderTracker::process_event(const ouch::SystemEvent& report) {
 }
 
 bool OrderTracker::process_event(const ouch::TradingStatus& report) {
+  store_.set_symbol_suspended(std::string{trim_text(report.symbol)},
+                              report.state != ouch::TradingState::kTrading);
   send_report(make_security_status(report),
               find_latest_time(report.timestamp, now_ + kMaxGatewayClockSkew));
   return true;

@@ -35,6 +35,9 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
   } else {
     client_.request_day_executions(0);
   }
+  for (const std::string& symbol : store_.list_suspended_symbols()) {
+    client_.request_trading_status(pad_text<Symbol>(symbol).value());
+  }
 }
 
 void Session::poll_gateway() {

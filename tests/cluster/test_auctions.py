@@ -26,6 +26,14 @@ def cluster(start_exchange):
     return start_exchange()
 
 
+@pytest.fixture
+def status_adapter(fix_adapter):
+    fix_adapter.stop_process()
+    fix_adapter.command.append("--security-status")
+    fix_adapter.start_process()
+    return fix_adapter
+
+
 def fetch_status(desk, symbol=SYMBOLS[0]):
     return desk.fetch_json("instrument status", symbol)
 
@@ -246,12 +254,9 @@ def test_rules_of_an_instrument_override_those_of_the_market(cluster, desk):
     assert fetch_status(desk)["market_collar_bps"] == 100
 
 
-def test_fix_client_trades_in_auctions_and_gets_each_status(fix_adapter):
-    fix_adapter.stop_process()
-    fix_adapter.command.append("--security-status")
-    fix_adapter.start_process()
-    desk, symbol = RiskDesk(fix_adapter.cluster), SYMBOLS[0]
-    initiator = fix_adapter.start_initiator().wait_for_logon()
+def test_fix_client_trades_in_auctions_and_gets_each_status(status_adapter):
+    desk, symbol = RiskDesk(status_adapter.cluster), SYMBOLS[0]
+    initiator = status_adapter.start_initiator().wait_for_logon()
     initiator.enter_order("close", TimeInForce=7, OrdType=1, Price=None, OrderQty=2)
     initiator.send_order("early", TimeInForce=2)
     initiator.expect_message(ExecType=8)
@@ -273,6 +278,20 @@ def test_fix_client_trades_in_auctions_and_gets_each_status(fix_adapter):
                 for message in (initiator.receive_message() for _ in range(3))}
     assert [messages[name]["OrdStatus"] for name in ["close", "sell"]] == ["2", "2"]
     assert (messages[None]["Text"], messages[None]["LastPx"]) == ("closed", "100.0000")
+
+
+def test_fix_client_learns_of_a_resume_during_the_adapters_outage(status_adapter):
+    desk = RiskDesk(status_adapter.cluster)
+    initiator = status_adapter.start_initiator().wait_for_logon()
+    desk.apply_action("instrument halt", SYMBOLS[0])
+    initiator.expect_message(MsgType="f", Symbol=SYMBOLS[0], Text="halted")
+    status_adapter.stop_process()
+    desk.apply_action("instrument resume", SYMBOLS[0])
+    status_adapter.start_process()
+    initiator.wait_for_logon(2)
+    while (message := initiator.expect_message(MsgType="f", Symbol=SYMBOLS[0]))["Text"] == "halted":
+        assert "Y" in (message.get("PossDupFlag"), message.get("PossResend"))
+    assert message["Text"] == "trading"
 
 
 def test_new_generation_keeps_halts_rules_and_calls(cluster, desk):

@@ -146,6 +146,8 @@ class ClientSession {
   void request_day_executions(std::uint8_t account_index) {
     accounts_.at(account_index).request_day_executions();
   }
+  /// Call before the first on_poll to receive the status of `symbol` even if it is trading.
+  void request_trading_status(Symbol symbol) { statuses_.set_unknown(symbol); }
 
  private:
   enum class State : std::uint8_t { kDisconnected, kLoggingIn, kLoggedIn };

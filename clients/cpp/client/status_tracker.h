@@ -9,6 +9,9 @@ namespace kestrel {
 /// Turns a gateway's TradingStatus reports into one callback for each change, across sessions.
 class StatusTracker {
  public:
+  /// Makes the next status of `symbol` a change.
+  void set_unknown(Symbol symbol) { entries_[symbol].status.state = {}; }
+
   /// The gateway will list the instruments that are not trading.
   void on_list_requested() {
     for (auto& [symbol, entry] : entries_) {
