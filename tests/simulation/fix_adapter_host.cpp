@@ -68,7 +68,12 @@ void FixAdapterHost::start_process() {
   spdlog::debug("fix: starting");
   state_ = State::kRunning;
   metrics_ = std::make_unique<Metrics>();
-  context_.emplace(fix::AdapterContext{*database_, *this, "USD", *metrics_, client_token_});
+  context_.emplace(fix::AdapterContext{.database = *database_,
+                                       .runtime = *this,
+                                       .currency = "USD",
+                                       .metrics = *metrics_,
+                                       .reports_security_status = true,
+                                       .client_token = client_token_});
   adapter_.emplace(*context_, listener_);
   listener_.start_listening(poller_);
 }
