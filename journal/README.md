@@ -92,6 +92,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The cost of a request is its memory accesses](memory-access.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
 - [Which MAC authenticates packets](packet-authentication.md)
+- [What binds at 6M orders/s, and on sockets](capacity.md)
 - [The load generator](load-generator.md)
 - [Cost of a request in the load threads](load-thread-cost.md)
 - [The central check that users would otherwise run](central-check.md)

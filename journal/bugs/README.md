@@ -6,9 +6,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Open
 
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [history-omits-settings](history-omits-settings.md): `account history` omits next-day balances and position limits
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [replace-before-call-notice](replace-before-call-notice.md): an auction cancels a sell that was replaced during its call
 
 ## Partly fixed
 
@@ -71,6 +73,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
 - [busy-plain-login](busy-plain-login.md): a busy account's plain client could never complete a login
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
+- [changed-auction](changed-auction.md): an order for the open executed in the closing auction
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [checkpoint-stream-gap](checkpoint-stream-gap.md): each checkpoint of the sequencer interrupted the trade stream
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
@@ -180,6 +183,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-gateway-host-name](fix-gateway-host-name.md): the FIX adapter never finds a gateway whose address has changed
 - [fix-logon-after-close](fix-logon-after-close.md): a FIX Logon directly after a close was refused
 - [fix-mass-event](fix-mass-event.md): an event for many FIX sessions stopped all output for seconds
+- [fix-missed-resume](fix-missed-resume.md): a FIX client never learned that a halt had ended
 - [fix-next-expected-number](fix-next-expected-number.md): the FIX adapter accepted NextExpectedMsgSeqNum and ignored it
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
 - [fix-rejected-answer](fix-rejected-answer.md): one invalid Heartbeat ended a FIX connection's TestRequests
@@ -197,6 +201,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
+- [gross-mode-credit](gross-mode-credit.md): `account set-mode gross` raises a firm's credit above its limit
 - [handovers-1](handovers-1.md): a login that was sent after a gateway's pause was dated by its connect
 - [heartbeats-1](heartbeats-1.md): a fast FIX Logon kept the orders of cancel on disconnect while another engine was down
 - [heartbeats-2](heartbeats-2.md): FIX Logons with a reset and many undelivered reports stopped the adapter for seconds
@@ -330,6 +335,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [overtaken-login](overtaken-login.md): a delayed login that the gateway closed still sent its held orders
 - [password-key-change](password-key-change.md): a new `password_key` left a healthy cluster without a working login
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
+- [position-later-cancel](position-later-cancel.md): a later Cancel admits a held order under a position limit
 - [proofs-2](proofs-2.md): the Python client could not log in from a subinterpreter
 - [proxy-page](proxy-page.md): a kill exited with 0 on a proxy's page
 - [public-1](public-1.md): a restore into another directory emptied the original cluster
@@ -452,6 +458,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stamps-2](stamps-2.md): an added engine let a replaced password resume
 - [stamps-3](stamps-3.md): an engine that lacked a login's change overruled one that had it
 - [stamps-4](stamps-4.md): on rings, an Accepted's timestamp could precede the order's send
+- [status-after-gateway-restart](status-after-gateway-restart.md): a restarted gateway reported halted instruments as trading
 - [status-before-listen](status-before-listen.md): a test asked a gateway for its status before it listened
 - [stream-1](stream-1.md): the balance in an end marker included trades after its StreamSequence
 - [stream-3](stream-3.md): a cursor recovery dropped an execution of the current day and reported HistoryUnavailable
