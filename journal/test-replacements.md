@@ -274,3 +274,7 @@ that fails without it, and none found a defect in the product.
 | The simulated listener allows a close inside `on_writable` | As `TcpServer::serve_connection` does. It skips no event of an open connection |
 | The simulator's P1 is split, and the audit has net accounts | The same bound for a gross account without a set balance |
 | A 64k disk for the backup, the log's size from its summary, a wait for a written offset, the action clock, new columns | The same assertions |
+| `test_bad_input.py` replaces its market price, cross `O` and minimum quantity, which are now supported | Each old reject reason keeps a row with a value that is still invalid |
+| `keep_surplus_after_auction` must fail `liveness` and `history`, not `P3` | Those are the checks of `reserved`. The simulator's `P3` covers only `balance` and `filled` |
+| The simulator's P1 no longer waits for a mode switch's confirmation | Stricter |
+| The FIX test of statuses passes `--security-status` | The same assertions |
