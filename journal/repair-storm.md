@@ -16,7 +16,7 @@ milliseconds. The refusals came 0.5 s later, and again every 3.1 to 3.6 s.
 |---|---|---|
 | 1 | Neighboring accounts share an array. The checkpoint's bytes are unchanged | On a busy host, 30 to 70 ms became 1.2 to 3.0, and once 10.6 |
 | 3 | In the same view, the leader continues where it stopped. A new leader repeats 8,192 events of its predecessor's if an answer is late | No repair request in `PublisherTest` |
-| 4 | Only the first request's worth of sequences probes. The others are repeated after a later reply, or after 50 ms | 30 requests to replicas that take 20 ms get 17 to 27 retries in all |
+| 4 | Only the first request's worth of sequences probes. The others are repeated after a later reply, or after 50 ms | 30 requests to replicas that take 20 ms got 120 retries, and get under 40 |
 | 5 | A poll may repair for as long as has passed since the last, up to 1 ms | |
 
 Copy-on-write vectors would make step 1 free, but they store entries in the order of insertion. Replicas that start from

@@ -23,7 +23,11 @@ class RecordingTransport final : public Transport {
     datagrams_.push_back({destination, kind, std::move(payload)});
   }
 
+  bool is_link_ready(NodeId /*destination*/, Urgency /*urgency*/) override { return is_ready; }
+
   std::vector<RecordedDatagram> take_datagrams() { return std::exchange(datagrams_, {}); }
+
+  bool is_ready = true;
 
  private:
   std::vector<RecordedDatagram> datagrams_;

@@ -36,6 +36,15 @@ TEST_F(CatchUpTest, BackupGainsOnTheLoadAlthoughEachFileReadIsSlow) {
   EXPECT_LT(get_lag_bytes(), 1 << 20);
 }
 
+TEST_F(CatchUpTest, BackupGainsOnTheLoadAlthoughTheLinkIsRarelyReady) {
+  resume_lagging_backup(1s);
+  for (int step = 0; step < 600ms / kStep && get_lag_bytes() > 1 << 20; ++step) {
+    hosts[0].process->transport.is_ready = step % 4 == 0;
+    run_step();
+  }
+  EXPECT_LE(get_lag_bytes(), 1 << 20);
+}
+
 TEST_F(CatchUpTest, BackupThatLagsIsNotHealthyAndVouchesForNothing) {
   link_time_per_byte = 20ns;
   resume_lagging_backup(2s);

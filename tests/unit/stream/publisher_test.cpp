@@ -58,8 +58,8 @@ TEST_P(PublisherTest, LeaderThatIsConfirmedAgainContinuesWithoutAGap) {
   leader_index_ = 0;
   run_for(10ms);
   leader_index_ = kReplicaCount;
-  commit_trades(kAccount, 100'000);
   run_tick();
+  commit_trades(kAccount, 100'000);
   leader_index_ = 0;
   ASSERT_TRUE(run_until_current());
   EXPECT_EQ(count_repair_requests(kGatewayNode), 0);
