@@ -16,6 +16,8 @@ constexpr std::size_t kMaxInitialIndexSize = 32'768;
 /// The ring grows for this long, so a stall of 10 s delays no append, and a disk that stays slower
 /// than the load causes back-pressure.
 constexpr Duration kMaxGrowthTime = 15s;
+/// A backlog is written at 1.5 times the rate of the appends, plus one byte per this time (8 MB/s).
+constexpr Duration kDrainTimePerByte = 125ns;
 /// Limits of the unsynced log, in segments. In fsync mode, commits wait for the disk anyway.
 constexpr std::size_t kMaxUnsyncedSegmentCount = 32;
 constexpr std::size_t kMaxFsyncSegmentCount = 2;
@@ -209,6 +211,9 @@ void LogStore::poll(std::uint64_t urgent_index, bool is_voter) {
     finish_write();
   }
   const Duration now = group_.active_time;
+  if (has_backlog_ && synced_.index >= urgent_index && !is_drain_due()) {
+    return;
+  }
   const bool is_dirty = synced_.offset != tail_.offset || needs_rewind_;
   const bool is_filling = tail_.offset - synced_.offset >=
                           std::min(marker_.get_extent_size(), group_.config.segment_bytes / 2);
@@ -226,6 +231,14 @@ void LogStore::poll(std::uint64_t urgent_index, bool is_voter) {
   if (should_sync || written_.offset != tail_.offset) {
     start_write(should_sync);
   }
+}
+
+/// Every replica's backlog at full speed would take the CPUs and the disk from the nodes' other work.
+bool LogStore::is_drain_due() const {
+  const std::uint64_t appended_bytes = tail_.offset - std::min(tail_.offset, task_tail_offset_);
+  const std::uint64_t extra_bytes = (group_.active_time - task_start_time_) / kDrainTimePerByte;
+  return appended_bytes * 3 / 2 + extra_bytes >= marker_.get_extent_size() || needs_rewind_ ||
+         reserve_entry(kMaxEntrySize).empty();
 }
 
 /// A backlog is written one extent at a time, so that each sync frees a slot.
@@ -260,6 +273,8 @@ void LogStore::start_write(bool should_sync) {
                     marker_.get_parts(written_.offset, task_end_.offset),
                     std::exchange(needs_rewind_, false), should_sync};
   task_->marker = marker_.get_mapping();
+  task_tail_offset_ = tail_.offset;
+  task_start_time_ = now;
   write_start_time_ = has_backlog_ ? write_start_time_ : now;
   next_write_time_ = now + kWriteInterval;
   if (should_sync) {

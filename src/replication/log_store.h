@@ -97,6 +97,7 @@ class LogStore {
   [[nodiscard]] bool match_checkpoint(const LogCursor& checkpoint);
   [[nodiscard]] ByteBuffer read_marked_entries(const Marker::UnsyncedRange& range,
                                                Recovery& recovery) const;
+  [[nodiscard]] bool is_drain_due() const;
   [[nodiscard]] LogCursor find_write_end() const;
   void start_write(bool should_sync);
   void finish_write();
@@ -119,6 +120,8 @@ class LogStore {
   std::shared_ptr<WriteTask> task_;
   std::optional<DiskOperation> operation_;
   LogCursor task_end_;
+  std::uint64_t task_tail_offset_ = 0;  // At `task_start_time_`.
+  Duration task_start_time_{};
   std::optional<Error> write_error_;
   bool has_backlog_ = false;  // The last write left more than one write can take.
   Duration write_start_time_{};
