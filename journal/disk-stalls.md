@@ -20,6 +20,21 @@ is mapped once, so growth changes no mapping. A marker of 0.3.1 is the case in w
 Growth ends 15 s after the backlog began, so the size is in seconds of whatever the load is, and a disk that stays too slow still
 causes back-pressure. A backlog is written one extent at a time, so that each sync frees a slot and segments keep their size.
 
+At full speed, the backlogs of 15 replicas took the background CPUs from everything else, and the damage came after the stall. A backlog
+is therefore written at 1.5 times the live rate plus 8 MB/s, unless a risk-desk action or a full ring waits for it. That leaves orders
+unsynced for longer.
+
+| `disk-stall` at 3 million orders/s | Steal | Refused | Elections | Worst second's round-trip p99, ms |
+|---|---|---|---|---|
+| `pinned`, full speed, before [the stream's fixes](repair-storm.md) | 0.3% | 238,877 | 0 | 747 |
+| `fleet`, likewise | 0.2% | 0 | 0 | 259 |
+| `pinned`, full speed | 2.9% | 62,625 | 2 | 4,456 |
+| `fleet`, full speed | 3.9% | 0 | 0 | 60 |
+| `pinned`, limited | 0.4% | 0 | 0 | 1.8 |
+| `fleet`, limited | Very high | No report within 95 s | | |
+
+Each row is one run, and the hosts' noise differs, so the limit's own effect is not isolated.
+
 ## The journal
 
 Events that leave the sequencer's ring unsynced move to blocks that the same thread pages in. They are served from there. At seven

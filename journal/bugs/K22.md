@@ -22,4 +22,6 @@ The remainder has no expected-to-fail test of its own. A gateway whose stream is
 a simulated clock could only require the opposite of a promise. What is left is whether a given host keeps up, and that
 depends on its other load. tests/cluster/test_peak_load.py runs the peak on request, and is expected to fail.
 
+[The repair storm](../repair-storm.md) had further causes, which are fixed.
+
 Cost: after an election, a subscriber that is far behind uses gap repair.

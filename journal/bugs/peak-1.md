@@ -2,6 +2,29 @@
 
 Status: open, with K19. One of its loops is fixed: [slow-disk-handover](slow-disk-handover.md).
 
+The [catch-up](../catch-up.md), [disk stall](../disk-stalls.md) and [repair](../repair-storm.md) loops have fixes, but a busy host
+still refuses orders. These are single runs of `benchmarks/fault_table.py`, with a GCC build. No run had a wrong answer.
+
+| Row | Profile | Steal | Refused | Outage, ms | Healthy, s |
+|---|---|---|---|---|---|
+| With the catch-up fixes, before the repair fixes and the feed | | | | | |
+| `no-fault` | `pinned` | 0.0% | 0 | | |
+| `sequencer-crash` | `fleet` | 0.3%, 0.6% | 14,467, 15,639 | 152, 4,092 | 4.7, 7.3 |
+| | `pinned` | 1.8% | 0 | 15 | 8.5 |
+| `sequencer-crash-late` | `fleet` | 0.8% | 9,752 | 3,711 | 12.5 |
+| `sequencer-pause` | `fleet`, `pinned` | 0.4%, 0.2% | 0, 0 | 176, 23 | |
+| `engine-crash` | `fleet` | 0.1% | 0 | 57 | 2.2 |
+| `engine-pause` | `pinned` | 0.2% | 0 | 57 | |
+| With all of them and the feed, on a busy host | | | | | |
+| `sequencer-crash` | `pinned` | 6.0% | 6,616 | 113 | 4.5 |
+| `engine-crash` | `pinned` | 9.0% | 15,333 | 1,038 | 5.2 |
+| `sequencer-pause` | `fleet`, `pinned` | 3.9%, 6.9% | 193,502, 86,727 | 3,264, 2,049 | |
+| `engine-pause` | `fleet`, `pinned` | 2.4%, 8.0% | 814, 1,877 | 810, 577 | |
+| `partition` | `fleet`, `pinned` | 3.6%, 14.3% | 1,590,836, 18,963 | 10,727, 2,280 | |
+
+On that host, `no-fault`, `sequencer-crash`, `sequencer-crash-late` and `engine-crash` in `fleet`, and `cpu-contention` in `pinned`, gave no report before
+a limit of 95 s. The sequencer's backups had many polls of 20 to 70 ms there. The final code has not been measured on a quiet host, except for `disk-stall`.
+
 Found by: a model tester.
 
 Symptom: `kestrel bench --profile fleet --rate 3e6 --duration 25 --fault sequencer-crash` often does not recover within

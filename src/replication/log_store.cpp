@@ -233,7 +233,8 @@ void LogStore::poll(std::uint64_t urgent_index, bool is_voter) {
   }
 }
 
-/// Every replica's backlog at full speed would take the CPUs and the disk from the nodes' other work.
+/// Every replica's backlog at full speed would take the CPUs and the disk from the nodes' other
+/// work.
 bool LogStore::is_drain_due() const {
   const std::uint64_t appended_bytes = tail_.offset - std::min(tail_.offset, task_tail_offset_);
   const std::uint64_t extra_bytes = (group_.active_time - task_start_time_) / kDrainTimePerByte;

@@ -34,7 +34,9 @@ TEST_F(DiskStallTest, SharedStallOfTenSecondsRefusesNothingAndItsMemoryIsRelease
   EXPECT_GT(get_unsynced_bytes(0), 20 * initial_size);
   EXPECT_LT(get_marker_size(0), 2 * get_unsynced_bytes(0));
   set_disks_stalled(false);
-  run_for(2s);
+  run_for(500ms);
+  EXPECT_GT(get_unsynced_bytes(0), 10 * initial_size) << "the backlog is written at a limited rate";
+  run_for(4s);
   EXPECT_EQ(get_total("append_stalls"), 0);
   EXPECT_EQ(get_total("elections_won"), 1);
   EXPECT_EQ(get_marker_size(0), initial_size);
@@ -57,7 +59,7 @@ TEST_F(DiskStallTest, LeaderThatDrainsItsBacklogLastKeepsItsRole) {
   run_for(4s);
   set_disks_stalled(false);
   hosts[0].disk_completion_probability = 0.015;
-  run_for(1'500ms);
+  run_for(2'200ms);
   ASSERT_GT(get_unsynced_bytes(0), 10 * get_unsynced_bytes(1));
   hosts[0].disk_completion_probability = 0.6;
   run_for(2s);
