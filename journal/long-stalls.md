@@ -36,3 +36,29 @@ and the feed needs about two more. With 9 gateways and 4 engines, and nothing sl
 A temporary build tagged each event loop step over 8 µs with the work in it, and `perf record` took the context switches, inter-processor
 interrupts and page faults of the spinning CPUs. Each sampled slow order was attributed to the stall on its three nodes that explains most of it.
 
+These runs have 9 gateways, 4 engines and the feed. The host withheld 0.7 to 6 CPU seconds in each, which decided p99. Cells are percent
+of all orders that took over 20 µs.
+
+| Cause | As released | A session for each spinning node | That, at nice -20 |
+|---|---|---|---|
+| A kernel worker on the node's CPU | 0.48, 0.93, 0.51 | Under 0.17, under 0.08, 0.27 | Under 0.05, 0.07, 0.03 |
+| A tick of up to 80 µs on most CPUs, and its backlog | 0.70, 1.04, 0.81 | 0.71, 0.67, 0.79 | 0.72, 0.81, 0.86 |
+| All causes | 8.5, 7.0, 3.9 | 9.7, 5.7, 3.8 | 4.4, 6.9, 2.6 |
+| Accept p99 | 698, 576, 152 | 1,344, 506, 142 | 368, 883, 70 |
+| Feed messages that the bench's subscriber lost | 1,640, 0, 0 | 858,364, 1,393,746, 0 | 308,020, 502,617, 2,886,451 |
+
+Most of the rest are stalls of over 50 µs without any event in the guest. Idle nodes have them too, and they follow the host's steal time.
+Page faults, inter-processor interrupts and checkpoints were never among the 15 largest causes, and a gateway's periodic tasks at most 0.05.
+
+**Kernel workers reach the spinning CPUs although these are far from the disk's interrupt.** The pinned nodes share one session, so one
+autogroup's weight is divided among 20 CPUs, which then look nearly idle to the load balancer. A session for each spinning node, with its loop
+and its autogroup at nice -20, removed that cause. It is **not released**: the bench's feed subscriber then lost datagrams, probably because the
+nodes' background threads outweigh the load process. The next step is to give the subscriber a weight of its own, and to measure again.
+
+Smaller steps in a backlog were not resolved here either, and are not released. Their best run had p50 3.8 and p99 38.
+
+## Not measured
+
+The deferral of TCP writes rests on the earlier study, in which p50/p90 fell from 35/125 to 28/90; the runs without it timed out here.
+With it, TCP clients had p50 30 and 36, and p99 144 and 755. Reading requests before responses was built but did not run, and no copy or queue
+between session, account and channel was removed: the gateway's profile is flat, with no function outside the loop above 3%.
