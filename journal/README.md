@@ -92,6 +92,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The cost of a request is its memory accesses](memory-access.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
 - [Which MAC authenticates packets](packet-authentication.md)
+- [The optimized build](optimized-build.md)
+- [The tail at 3M orders/s](long-stalls.md)
 - [What binds at 6M orders/s, and on sockets](capacity.md)
 - [The load generator](load-generator.md)
 - [Cost of a request in the load threads](load-thread-cost.md)
@@ -107,6 +109,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [An independent check of the logins](login-check.md)
 - [FIX: recorded clients under faults](fix-recorded-clients.md)
 - [An independent check of the risk desk and the upgrade](desk-check.md)
+- [An independent check of stalls, compressed logs and upgrades](storage-fault-check.md)
 - [Fuzzing and sanitizers](fuzzing.md)
 - [Reading the code against its specifications](specification-review.md)
 - [Interoperation with independent implementations](interoperation.md)

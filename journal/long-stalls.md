@@ -52,10 +52,10 @@ Page faults, inter-processor interrupts and checkpoints were never among the 15 
 
 **Kernel workers reach the spinning CPUs although these are far from the disk's interrupt.** The pinned nodes share one session, so one
 autogroup's weight is divided among 20 CPUs, which then look nearly idle to the load balancer. A session for each spinning node, with its loop
-and its autogroup at nice -20, removed that cause. It is **not released**: the bench's feed subscriber then lost datagrams, probably because the
+and its autogroup at nice -20, removed that cause. It is **not released** (commit d57095f): the bench's feed subscriber then lost datagrams, probably because the
 nodes' background threads outweigh the load process. The next step is to give the subscriber a weight of its own, and to measure again.
 
-Smaller steps in a backlog were not resolved here either, and are not released. Their best run had p50 3.8 and p99 38.
+Smaller steps in a backlog were not resolved here either, and are not released (commit e921a33). Their best run had p50 3.8 and p99 38.
 
 ## Not measured
 
