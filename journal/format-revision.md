@@ -96,8 +96,18 @@ on an idle 32-core machine, with all changes through f677a83; no run had a viola
 | Accept p99 | 38, 29, 26, 29, 27 | 45, 54, 52, 44, 50 |
 | Round trip p99 | 211, 158, 163, 147, 158 | 195, 184, 230, 202, 227 |
 
-The cause is not known: the new logins, this revision and the split of `Account` are all in that build. A bisection on a shared
-machine, whose p99 was above 100 µs for every commit, resolved nothing.
+The new logins, this revision and the split of `Account` are all in that build. The difference did not reproduce in a bisection, with six
+alternating 5 s runs of each commit on an idle machine whose host was noisier:
+
+| Commit | Accept p99 | Median p50 |
+|---|---|---|
+| 0.3.1 | 155, 123, 141, 78, 35, 96 | 4.6 |
+| c466106, the logins | 89, 83, 285, 58, 62, 38 | 4.4 |
+| b1cd96d | 57, 60, 66, 75, 52, 46 | 4.65 |
+| a2642da | 77, 104, 48, 58, 51, 59 | 4.5 |
+
+The gateways and responders took the same time a request, and the leaders 10% less. No cause was shown; [long stalls](long-stalls.md)
+has what slow orders wait for now.
 
 ## Rolling upgrades
 
