@@ -278,3 +278,9 @@ that fails without it, and none found a defect in the product.
 | `keep_surplus_after_auction` must fail `liveness` and `history`, not `P3` | Those are the checks of `reserved`. The simulator's `P3` covers only `balance` and `filled` |
 | The simulator's P1 no longer waits for a mode switch's confirmation | Stricter |
 | The FIX test of statuses passes `--security-status` | The same assertions |
+
+### The mutant `log_duplicate_messages`
+
+It logged duplicates at every group. After other changes had moved the seeds' draws, seed 53 repeated a withdrawal decision, and the
+gateway's assertion ended the run before the `protocol` check could fail. The mutant now acts at engines alone, with the same check
+and seeds, and is caught at seed 96.
