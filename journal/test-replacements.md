@@ -283,4 +283,5 @@ that fails without it, and none found a defect in the product.
 
 It logged duplicates at every group. After other changes had moved the seeds' draws, seed 53 repeated a withdrawal decision, and the
 gateway's assertion ended the run before the `protocol` check could fail. The mutant now acts at engines alone, with the same check
-and seeds, and is caught at seed 96.
+and seeds, and is caught at seed 96. An independent model judged that weaker, since no mutant then covered the sequencer. As it
+proposed, `log_duplicate_sequencer_messages` does so, without withdrawal decisions; seed 115 catches it.
