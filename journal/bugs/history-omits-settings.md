@@ -1,14 +1,15 @@
-# history-omits-settings: `account history` omits next-day balances and position limits
+# history-omits-settings: `account history` omitted next-day balances and position limits
 
-Status: open. Nothing is lost: the audit record has each change, and `account show` the current values.
+Status: fixed.
 
 Found by: a model tester.
 
-Symptom: After `account set-balance --next-day` or `account set-position-limit`, the account's history has no row for it.
+Symptom: After `account set-balance --next-day` or `account set-position-limit`, the account's history had no row for it.
 
-Cause: Both are reference events, which are in neither the account's chain nor the journal's account index. A reference snapshot keeps only
-each setting's newest event.
+Cause: Both are reference events, which are in neither the account's chain nor the journal's account index.
 
-Fix: None. The index needs entries for them, or the events a link in the chain; both change a stored format.
+Fix: The sequencer precedes each with a `setting_linked` event in the account's chain, which has a copy of its body. Indexing reference
+events by account would have changed the journal's files, and making them account events would have hidden them from a gateway that
+acquires the account later.
 
 Test: `test_history_lists_next_day_balances_and_position_limits` in tests/cluster/test_net_limits.py.

@@ -89,6 +89,9 @@ struct BodyDescriber {
     return {{"account_id", body.account_id},
             {"amount", body.has_amount ? Json(format_money(body.amount)) : Json()}};
   }
+  Json operator()(const SettingLink& body) const {
+    return {{"setting", get_event_traits(body.type).name}};
+  }
   Json operator()(const FirmChange& body) const { return describe_firm(body.firm); }
   Json operator()(const TradingAction& body) const { return describe_trading_action(body); }
   Json operator()(const InstrumentStatus& body) const { return describe_instrument_status(body); }

@@ -642,6 +642,7 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kAccountReinstated:
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
+    case EventType::kSettingLinked:
     case EventType::kAccountBound:
     case EventType::kFirmAssigned:
     case EventType::kNextBalanceSet:

@@ -29,9 +29,15 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
       return previous_event != nullptr && previous_event->type == kWithdrawal
                  ? EventPosition::kLast
                  : EventPosition::kAlone;
+    case kSettingLinked:
+      return EventPosition::kFirst;
+    case kPositionLimitSet:
+    case kNextBalanceSet:
+      return previous_event != nullptr && previous_event->type == kSettingLinked
+                 ? EventPosition::kLast
+                 : EventPosition::kAny;
     case kEpochGranted:
     case kExposureModeSet:
-    case kPositionLimitSet:
     case kInstrumentLimitsSet:
     case kFirmChanged:
     case kSymbolRestricted:
@@ -52,7 +58,6 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kCredentialChanged:
     case kAccountBound:
     case kBalanceSet:
-    case kNextBalanceSet:
     case kCreditRetained:
     case kFirmAssigned:
       break;

@@ -5,6 +5,7 @@
 #include "sequencer/admin_validation.h"
 #include "sequencer/risk_validation.h"
 #include "wire/event_definitions.h"
+#include "wire/setting_link.h"
 
 namespace kestrel {
 namespace {
@@ -33,6 +34,10 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
     retained_credits_.begin_measurement(state_, event, select_engines(event));
   } else if (event.type == kFirmAssigned) {
     assign_linked_accounts(event);
+  } else if (event.type == kPositionLimitSet) {
+    state_.publish_event(make_setting_link<PositionLimit>(event));
+  } else if (event.type == kNextBalanceSet) {
+    state_.publish_event(make_setting_link<AccountAmount>(event));
   }
   const bool is_forwarded = event.type == kCredentialChanged ? is_login_change : !is_new_account;
   publish_and_forward(request, event, is_forwarded ? select_engines(event) : 0);

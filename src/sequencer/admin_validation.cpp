@@ -87,6 +87,7 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
     case EventType::kInstrumentChanged:
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:
@@ -263,6 +264,7 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
       break;
   }
   return kInvalidArgument;

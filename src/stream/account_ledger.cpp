@@ -72,6 +72,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kTradeReport:
     case EventType::kMassCancelOrdered:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
     case EventType::kInstrumentChanged:
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:

@@ -49,6 +49,7 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:
@@ -114,6 +115,7 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:

@@ -111,6 +111,8 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
       return visitor(EventDefinition<ExposureMode>{{"mode_set", kAccount, kControl, kAdmin}});
     case EventType::kFirmAssigned:
       return visitor(EventDefinition<FirmAssignment>{{"firm_assigned", kAccount, kNone, kAdmin}});
+    case EventType::kSettingLinked:
+      return visitor(EventDefinition<SettingLink>{{"setting_linked", kAccount, kNone, kSequencer}});
     case EventType::kPositionLimitSet:
       return visitor(
           EventDefinition<PositionLimit>{{"position_limit_set", kReference, kAllEngines, kAdmin}});

@@ -30,6 +30,7 @@ enum class EventType : std::uint8_t {
   kBalanceSet = 16,
   kExposureModeSet = 17,
   kFirmAssigned = 24,
+  kSettingLinked = 25,
   // Reference data: `account_id` is kNoAccount.
   kInstrumentChanged = 64,
   kCredentialChanged,
@@ -128,6 +129,14 @@ struct PositionLimit {
   [[nodiscard]] bool is_removal() const {
     return max_long == kUnlimited && max_short == kUnlimited;
   }
+};
+
+/// Enters the next event, a reference event that changes a setting of one account, in that
+/// account's chain, through which its history is read. It changes no ledger.
+struct SettingLink {
+  std::array<std::byte, 32> body{};  // The start of that event's body. The rest is zero.
+  EventType type{};
+  std::array<std::uint8_t, 7> padding{};
 };
 
 /// For the orders of every account. A limit of 0 is disabled.

@@ -166,14 +166,14 @@ def test_temporary_balance_ends_with_the_day(cluster, desk):
     session.spend_remaining_balance(2000)
 
 
-@pytest.mark.xfail(reason="history-omits-settings: the account index has no reference events",
-                   raises=AssertionError, strict=True)
-@pytest.mark.parametrize("command", [
-    "account set-balance 1 5 --next-day", "account set-position-limit 1 --max-long 5"])
-def test_history_lists_next_day_balances_and_position_limits(desk, command):
+@pytest.mark.parametrize("command, event_type, details", [
+    ("account set-balance 1 5 --next-day", "next_balance_set", {"amount": "5.0000"}),
+    ("account set-position-limit 1 --max-long 5", "position_limit_set",
+     {"symbol": None, "max_long": 5, "max_short": None})])
+def test_history_lists_next_day_balances_and_position_limits(desk, command, event_type, details):
     sequence = desk.apply_action(command)["sequence"]
     events = desk.fetch_json("account history 1")["events"]
-    assert sequence in [event["sequence"] for event in events]
+    assert events[0] == {"sequence": sequence, "type": event_type, "details": details}
 
 
 def test_positions_are_exact_as_of_their_sequence(cluster, desk):

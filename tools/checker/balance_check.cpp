@@ -91,6 +91,7 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kMassCancelOrdered:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
     case EventType::kInstrumentChanged:
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:

@@ -99,6 +99,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:
+    case EventType::kSettingLinked:
     case EventType::kInstrumentChanged:
     case EventType::kCredentialChanged:
     case EventType::kAccountBound:

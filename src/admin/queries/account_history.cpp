@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "stream/client/range_fetcher.h"
+#include "wire/setting_link.h"
 
 namespace kestrel::admin {
 namespace {
@@ -50,7 +51,7 @@ ApiResult<> walk_generations(ClusterReader& reader, const Genesis& genesis,
   const auto walk_chain = [&](Sequence chain_head) {
     return reader.walk_chain(ledger.account_id, {.last = chain_head},
                              [&](const StreamEvent& event) {
-                               events.push_back(event);
+                               events.push_back(resolve_setting_link(event));
                                return needs_more();
                              });
   };
