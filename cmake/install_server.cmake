@@ -1,9 +1,14 @@
-# Installs the executables, the manual and the example configuration, and defines the .deb.
+# Installs the executables, the Python client, the manual and the example configuration, and
+# defines the .deb.
 include(GNUInstallDirs)
 
 install(TARGETS kestrel kestrel-fix)
 install(DIRECTORY config/ DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md TYPE DOC)
+# Debian's Python searches this directory under the prefix /usr.
+install(DIRECTORY clients/python/kestrel_client DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
 
 if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_GENERATOR DEB)

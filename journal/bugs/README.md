@@ -6,9 +6,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Open
 
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [history-omits-settings](history-omits-settings.md): `account history` omits next-day balances and position limits
 - [K21](K21.md): one large account's login stalls other accounts at its engines
-- [K34](K34.md): the target of 20 µs at p99 is missed
+- [K34](K34.md): The target of 20 µs at p99 is missed
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [replace-before-call-notice](replace-before-call-notice.md): an auction cancels a sell that was replaced during its call
 
@@ -29,7 +28,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K11](K11.md): a gateway approved orders while it lacked events
 - [K16](K16.md): a kill could apply twice after its id had expired
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
-- [K36](K36.md): an election waits for both remaining disks
+- [K36](K36.md): An election waits for both remaining disks
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
 
@@ -37,7 +36,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 - [archives-1](archives-1.md): after retention, a new generation listed no voided execution
 - [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
-- [replication-9](replication-9.md): a marker older than its data directory erased acked orders
+- [replication-9](replication-9.md): A marker older than its data directory erased acked orders
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 - [upgrades-11](upgrades-11.md): after the upgrade, the repeat of an applied import could exit with 1
@@ -124,7 +123,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [core-3](core-3.md): orders sent on System Event `S` got `market_closed`
 - [core-4](core-4.md): one account service that had lost the stream blocked logins, although the other was current
 - [core-5](core-5.md): a slow link from the sequencer's leader stopped a gateway, although a dead link did not
-- [core-6](core-6.md): a gateway closed every session when a group stopped committing
+- [core-6](core-6.md): A gateway closed every session when a group stopped committing
 - [covered-mass-cancel](covered-mass-cancel.md): a Mass Cancel behind one for another sell side waited out a gap or a login
 - [cursor-after-trimmed-history](cursor-after-trimmed-history.md): a C++ cursor that was stored in `on_executed` repeated executions if history was unavailable
 - [departures-1](departures-1.md): an applied cancel waited for an unrelated engine
@@ -162,7 +161,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
 - [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
 - [firm-kill-pending](firm-kill-pending.md): a firm shows as `killed` while an engine still has its orders
-- [first-election](first-election.md): a group that lost two disks could start again as a new one
+- [first-election](first-election.md): A group that lost two disks could start again as a new one
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
 - [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
@@ -210,6 +209,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
+- [history-omits-settings](history-omits-settings.md): `account history` omitted next-day balances and position limits
 - [import-controls](import-controls.md): an import dropped `killed`, `restricted_symbols` and `halted`
 - [indirect-undo](indirect-undo.md): a delayed `set-balance` or `set-firm` undoes a later action of another kind
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
@@ -263,7 +263,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [leads-19](leads-19.md): two FIX orders had one OrderID, and a restated order a wrong AvgPx
 - [leads-23](leads-23.md): Python's `wait_until_ready` sent no heartbeat
 - [leads-24](leads-24.md): a failover kept the orders of a login with cancel on disconnect
-- [leads-25](leads-25.md): an engine missed a gateway's second silence
+- [leads-25](leads-25.md): An engine missed a gateway's second silence
 - [leads-26](leads-26.md): `account show` reported a negative `available` for an account within its balance
 - [ledgers-1](ledgers-1.md): link probes steered logins to the slowest account service
 - [ledgers-2](ledgers-2.md): a replay ended at the first missing range of the current generation
@@ -273,7 +273,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [ledgers-6](ledgers-6.md): a withdrawal left a working gateway for a paused one
 - [ledgers-7](ledgers-7.md): history that only a slow replica retained was refused finally
 - [ledgers-9](ledgers-9.md): an empty account service copied a stale peer forever
-- [leftover-directory](leftover-directory.md): files from a start without the data directory hid a later loss
+- [leftover-directory](leftover-directory.md): Files from a start without the data directory hid a later loss
 - [libraries-closed-login](libraries-closed-login.md): a closed login with over 4 KiB of orders behind it took the accounts
 - [libraries-outage-reclaim](libraries-outage-reclaim.md): after a sequencer outage, a client took its account back from a later login
 - [libraries-slow-handler](libraries-slow-handler.md): a slow application was disconnected during a burst of executions
@@ -285,7 +285,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [links-7](links-7.md): an upgrade from 0.1.0 on a later trading day expired every open FIX order
 - [links-8](links-8.md): a FIX order in flight at a start of day was booked to the previous day
 - [links-9](links-9.md): during an outage at a new day's first FIX logon, yesterday's order was described as today's
-- [log-time-jump](log-time-jump.md): the log time jumped by an hour at a leader change
+- [log-time-jump](log-time-jump.md): The log time jumped by an hour at a leader change
 - [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
 - [logout-after-move](logout-after-move.md): `log_out` reported success for a cancel that a move had prevented
@@ -303,7 +303,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [moved-balance-marker](moved-balance-marker.md): a moved account's balance answer preceded its restated orders
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
 - [noisy-account](noisy-account.md): `bench --noisy-client` left requests unanswered
-- [obsolete-marker-tail](obsolete-marker-tail.md): an older marker's unacknowledged entries counted as a loss
+- [obsolete-marker-tail](obsolete-marker-tail.md): An older marker's unacknowledged entries counted as a loss
 - [operator-1](operator-1.md): a backup or new generation ended inside a match or an import
 - [operator-2](operator-2.md): a backup of a stale, crashed or deposed replica exited with 0
 - [operator-3](operator-3.md): a restore on a host without an admin node dropped the audit record
@@ -379,22 +379,22 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
 - [replace-count](replace-count.md): `account show` counted an order twice during its Replace
 - [replayed-login-order](replayed-login-order.md): `new-generation` granted a login that the sequencer had refused
-- [replicas-1](replicas-1.md): the log time could go back, so an order was accepted seconds after its deadline
-- [replicas-3](replicas-3.md): an empty group's markers marked the restored logs as damaged
-- [replicas-4](replicas-4.md): a start without the data directory destroyed a crashed replica's marker
-- [replicas-5](replicas-5.md): an unfit leader kept its role if both backups' syncs were slow
+- [replicas-1](replicas-1.md): The log time could go back, so an order was accepted seconds after its deadline
+- [replicas-3](replicas-3.md): An empty group's markers marked the restored logs as damaged
+- [replicas-4](replicas-4.md): A start without the data directory destroyed a crashed replica's marker
+- [replicas-5](replicas-5.md): An unfit leader kept its role if both backups' syncs were slow
 - [replicas-6](replicas-6.md): Recreating the leader's marker caused an election
-- [replicas-7](replicas-7.md): a replica that started on a full disk did not recreate a removed marker
-- [replication-1](replication-1.md): an engine leader that received nothing canceled connected clients' orders
-- [replication-2](replication-2.md): the remedy for a missing data directory erased the restored log
+- [replicas-7](replicas-7.md): A replica that started on a full disk did not recreate a removed marker
+- [replication-1](replication-1.md): An engine leader that received nothing canceled connected clients' orders
+- [replication-2](replication-2.md): The remedy for a missing data directory erased the restored log
 - [replication-3](replication-3.md): a plain `cluster down` removed markers that crashed replicas needed
-- [replication-4](replication-4.md): a gateway's memory of an empty group failed the real log
-- [replication-5](replication-5.md): a replica with a failing disk did not recreate a removed marker
-- [replication-6](replication-6.md): a leader with a lossy link kept its role, and service stalled
-- [replication-7](replication-7.md): a slow disk at replica 0 caused elections without end
-- [replication-8](replication-8.md): one wrong clock reached timestamps
-- [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
-- [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
+- [replication-4](replication-4.md): A gateway's memory of an empty group failed the real log
+- [replication-5](replication-5.md): A replica with a failing disk did not recreate a removed marker
+- [replication-6](replication-6.md): A leader with a lossy link kept its role, and service stalled
+- [replication-7](replication-7.md): A slow disk at replica 0 caused elections without end
+- [replication-8](replication-8.md): One wrong clock reached timestamps
+- [replication-10](replication-10.md): A start dropped the clean-stop position, so corruption lost acked orders silently
+- [replication-11](replication-11.md): A disk that filled during the conversion from 0.1.0 failed the replica until its restart
 - [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [reruns-2](reruns-2.md): a backup could not repair a second corrupt block of one journal file
 - [reruns-3](reruns-3.md): `journal summary --verify` failed after the repair of an open journal file
@@ -452,7 +452,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [sides-5](sides-5.md): an executed order was resolved as Not live after a gateway skipped a whole day
 - [sides-6](sides-6.md): an expired order's cancel was applied to a later order with the same id and terms
 - [sides-7](sides-7.md): `log_out` failed after a Modify with an undefined side
-- [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
+- [slow-disk-handover](slow-disk-handover.md): On a saturated shared disk, leaders handed over to backups that could not sync a view
 - [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
 - [stamps-1](stamps-1.md): one start of an earlier release on upgraded data marked its replicas as diverged
 - [stamps-2](stamps-2.md): an added engine let a replaced password resume
@@ -489,7 +489,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [trimmed-journal](trimmed-journal.md): `journal log` printed nothing for an open order
 - [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
 - [unknown-account-queries](unknown-account-queries.md): the export of an unknown account was empty, with exit code 0
-- [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
+- [upgrade-edit-order](upgrade-edit-order.md): The upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
 - [upgrades-1](upgrades-1.md): a stopped cluster that had lost a host had no documented way to start
 - [upgrades-2](upgrades-2.md): the list of voided executions omitted those that other engine logs had
 - [upgrades-3](upgrades-3.md): a rerun of the day roll granted the balances again in three cases

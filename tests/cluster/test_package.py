@@ -61,6 +61,18 @@ def test_find_package_builds_a_working_client(prefix, tmp_path, start_exchange):
     assert result.stdout == "accepted\n"
 
 
+def test_package_has_the_python_client_and_the_release_notes(prefix):
+    directory = prefix / "lib/python3/dist-packages"
+    assert f"/usr/{directory.relative_to(prefix)}" in run_program(
+        "/usr/bin/python3", "-Ic", "import sys; print(*sys.path)").stdout.split()
+    path = run_program(sys.executable, "-ESBc", "import kestrel_client as c; print(c.__file__)",
+                       cwd=directory).stdout.strip()
+    assert path == str(directory / "kestrel_client/__init__.py")
+    for name in "README.md", "CHANGELOG.md":
+        assert (prefix / "share/doc/kestrel" / name).read_text() == (
+            REPOSITORY_DIRECTORY / name).read_text()
+
+
 def test_pip_installs_a_typed_python_client(tmp_path):
     source_directory = shutil.copytree(REPOSITORY_DIRECTORY / "clients/python", tmp_path / "source")
     target_directory = tmp_path / "target"
