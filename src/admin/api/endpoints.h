@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "admin/api/arguments.h"
+#include "admin/api/permission.h"
 
 namespace kestrel::admin {
 
@@ -38,6 +39,7 @@ struct Endpoint {
   std::string name;
   const char* help = "";
   EndpointKind kind{};
+  Permission permission;
   std::variant<JsonHandler, PageHandler> handler;
   std::vector<Parameter> parameters;
   std::string group_name;
