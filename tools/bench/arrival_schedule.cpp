@@ -3,6 +3,15 @@
 #include <cmath>
 
 namespace kestrel::bench {
+namespace {
+
+RunTime get_burst_time(std::int64_t period_index, std::uint64_t seed) {
+  constexpr Duration kMaxOffset = ArrivalSchedule::kBurstPeriod - ArrivalSchedule::kBurstDuration;
+  return period_index * ArrivalSchedule::kBurstPeriod +
+         Duration{Random(seed, period_index).draw_index(kMaxOffset.count())};
+}
+
+}  // namespace
 
 double RateProfile::estimate_request_count(RunTime end_time) const {
   const double surge_count =
@@ -22,6 +31,11 @@ ArrivalSchedule::ArrivalSchedule(const RateProfile& profile, double share, std::
   }
 }
 
+bool ArrivalSchedule::is_in_burst(RunTime time, std::uint64_t seed) {
+  const Duration elapsed = time - get_burst_time(time / kBurstPeriod, seed);
+  return elapsed >= 0s && elapsed < 2 * kBurstDuration;
+}
+
 void ArrivalSchedule::start_next_segment() {
   const RunTime start_time{static_cast<std::int64_t>(segment_end_ns_)};
   const std::int64_t period_index = start_time / kBurstPeriod;
@@ -37,9 +51,7 @@ void ArrivalSchedule::start_next_segment() {
     }
   };
 
-  const Duration burst_offset{
-      Random(seed_, period_index).draw_index((kBurstPeriod - kBurstDuration).count())};
-  const RunTime burst_time = period_index * kBurstPeriod + burst_offset;
+  const RunTime burst_time = get_burst_time(period_index, seed_);
   apply_factor(kBurstFactor, burst_time, burst_time + kBurstDuration);
   if (const auto& surge = profile_.surge) {
     apply_factor(surge->rate / profile_.rate, surge->start_time, surge->end_time);

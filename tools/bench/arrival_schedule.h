@@ -33,6 +33,9 @@ class ArrivalSchedule {
   /// Produces the fraction `share` of the arrivals of `profile`.
   ArrivalSchedule(const RateProfile& profile, double share, std::uint64_t seed);
 
+  /// Also true for kBurstDuration after a burst, which its backlog may last.
+  [[nodiscard]] static bool is_in_burst(RunTime time, std::uint64_t seed);
+
   RunTime draw_next_time(Random& random) {
     time_ns_ += unit_gaps_[random.draw_index(unit_gaps_.size())] * mean_gap_ns_;
     while (time_ns_ >= segment_end_ns_) [[unlikely]] {

@@ -12,9 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeriodStatistics, sent_counts, unsent_count, 
                                    outage_end_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadStatistics, periods, gateways, send_delay,
                                    scheduled_to_accept, stress_accounts, bystanders,
-                                   last_activity_time, has_stall_floor, stall_explained_count,
-                                   unanswered_count, reused_order_id_count, send_call_count,
-                                   disconnect_counts)
+                                   last_activity_time, budget, unanswered_count,
+                                   reused_order_id_count, send_call_count, disconnect_counts)
 
 namespace {
 

@@ -181,8 +181,8 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   const bool is_interrupted = scheduled_time < last_ready_time_ &&
                               scheduled_time < accounts_[report.account_index].ready_time;
   context_.acks.emplace_back(RequestTag{scheduled_time, serial_number},
-                             WallTime{Duration{report.commit_time}}, client_.get_gateway_index(),
-                             is_interrupted, report.account_index,
+                             WallTime{Duration{report.commit_time}}, report.timestamp,
+                             client_.get_gateway_index(), is_interrupted, report.account_index,
                              get_engine_id(MatchNumber{report.order_reference}));
 }
 
@@ -211,10 +211,17 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
   record_latencies(ack.is_interrupted ? period.interrupted : period.uninterrupted);
   if (scheduled_time >= context_.warmup) {
     record_latencies(statistics.gateways[ack.gateway_index]);
-    if (accept_latency >= kLatencyGoal && ++context_.slow_order_count % kSlowOrderStride == 0 &&
-        context_.slow_orders.size() < kMaxSlowOrderCount) {
-      context_.slow_orders.push_back(
-          {send_time, static_cast<GatewayId>(ack.gateway_index), ack.engine_id});
+    if (++context_.measured_order_count % kOrderSampleStride == 0 &&
+        context_.order_samples.size() < kMaxOrderSampleCount) {
+      const Duration send_delay = send_time - scheduled_wall_time;
+      const Duration commit_delay{ouch::to_timestamp(ack.commit_time) - ack.leader_timestamp};
+      constexpr auto kToPhase = OrderSample::to_phase;
+      context_.order_samples.push_back(
+          {send_time,
+           static_cast<GatewayId>(ack.gateway_index),
+           ack.engine_id,
+           {kToPhase(send_delay), kToPhase(accept_latency - commit_delay), kToPhase(commit_delay),
+            kToPhase(round_trip - send_delay - accept_latency)}});
     }
     if (context_.has_stress) {
       record_latencies(get_group(ack.account_index).latencies);

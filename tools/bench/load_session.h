@@ -6,7 +6,6 @@
 #include "bench/load_statistics.h"
 #include "bench/report_times.h"
 #include "bench/request_tag.h"
-#include "bench/stall_floor.h"
 #include "bench/timed_socket.h"
 #include "checker/session_tap.h"
 #include "client/client_session.h"
@@ -14,13 +13,14 @@
 
 namespace kestrel::bench {
 
-inline constexpr std::uint64_t kSlowOrderStride = 16;
-inline constexpr std::size_t kMaxSlowOrderCount = 1 << 18;  // Later ones count as not explained.
+inline constexpr std::uint64_t kOrderSampleStride = 64;
+inline constexpr std::size_t kMaxOrderSampleCount = 400'000;  // A minute at the opening rate.
 
 /// An Accepted report whose latencies have yet to be recorded.
 struct ReceivedAck {
   RequestTag tag;
   WallTime commit_time;
+  ouch::Timestamp leader_timestamp = 0;
   std::uint32_t gateway_index = 0;
   bool is_interrupted = false;
   std::uint8_t account_index = 0;
@@ -40,8 +40,8 @@ struct SessionContext {
   LoadStatistics statistics;
   std::span<std::atomic<RunTime>> accepted_times;  // See ThreadProgress.
   std::vector<ReceivedAck> acks;  // Of one read. Recorded together, so their cache misses overlap.
-  std::vector<SlowOrder> slow_orders;  // One in kSlowOrderStride, after the warm-up.
-  std::uint64_t slow_order_count = 0;
+  std::vector<OrderSample> order_samples;  // One in kOrderSampleStride, after the warm-up.
+  std::uint64_t measured_order_count = 0;
   std::size_t backlog_count = 0;  // Requests that wait for their account or connection.
   std::size_t unready_account_count = 0;
   std::size_t unaudited_account_count = 0;

@@ -83,8 +83,7 @@ void LoadStatistics::merge_statistics(const LoadStatistics& other) {
   stress_accounts.merge_group(other.stress_accounts);
   bystanders.merge_group(other.bystanders);
   last_activity_time = std::max(last_activity_time, other.last_activity_time);
-  has_stall_floor = has_stall_floor || other.has_stall_floor;
-  stall_explained_count += other.stall_explained_count;
+  budget.merge_budget(other.budget);
   unanswered_count += other.unanswered_count;
   reused_order_id_count += other.reused_order_id_count;
   send_call_count += other.send_call_count;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/latency_budget.h"
 #include "bench/latency_histogram.h"
 #include "bench/request_source.h"
 
@@ -66,8 +67,7 @@ struct LoadStatistics {
   GroupStatistics stress_accounts;
   GroupStatistics bystanders;
   RunTime last_activity_time{};  // Of the last request or ack.
-  bool has_stall_floor = false;
-  std::uint64_t stall_explained_count = 0;  // Estimated from a sample of the slow orders.
+  LatencyBudget budget;
   std::uint64_t unanswered_count = 0;
   std::uint64_t reused_order_id_count = 0;
   std::uint64_t send_call_count = 0;

@@ -29,7 +29,8 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
   context_.statistics.gateways.resize(context_.sockets.gateway_addresses.size());
   context_.accepted_times = progress.accepted_times;
   context_.sockets.rings.resize(plan.logins.size());
-  context_.slow_orders.reserve(kMaxSlowOrderCount);
+  context_.order_samples.resize(kMaxOrderSampleCount);  // Takes the page faults before the load.
+  context_.order_samples.clear();
   for (const auto& [credential, gateway_index, has_stress_account] : plan.logins) {
     const auto session_index = static_cast<std::uint32_t>(sessions_.size());
     sessions_.push_back(std::make_unique<LoadSession>(context_, session_index, credential,

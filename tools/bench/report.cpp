@@ -4,7 +4,6 @@
 
 #include "bench/report_checks.h"
 #include "bench/stage_report.h"
-#include "bench/stall_floor.h"
 #include "cluster/host_addresses.h"
 #include "wire/ouch.h"
 
@@ -150,11 +149,11 @@ class ReportBuilder {
     const double share = compute_ratio(latencies.accept.count_samples_below(kLatencyGoal),
                                        latencies.accept.count_samples());
     report_["share_under_20us"] = is_single_machine_ ? Report(share) : Report{};
-    const std::uint64_t explained_count = statistics_.stall_explained_count;
-    report_["excess_share"] =
-        statistics_.has_stall_floor
-            ? Report(1 - share - compute_ratio(explained_count, latencies.accept.count_samples()))
-            : Report{};
+    const LatencyBudget& budget = statistics_.budget;
+    report_["excess_share"] = budget.has_stall_floor
+                                  ? Report((1 - share) * budget.compute_unexplained_fraction())
+                                  : Report{};
+    report_["latency_budget"] = is_single_machine_ ? budget.describe_budget() : Report{};
   }
 
   void add_counts() {

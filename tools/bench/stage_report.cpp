@@ -27,7 +27,7 @@ double compute_quantile(const BucketCounts& counts, double quantile) {
   for (std::size_t index = 0; index < counts.size(); ++index) {
     const auto upper_bound = static_cast<double>(HistogramMetric::get_upper_bound(index) + 1);
     if (rank < counts[index]) {
-      return std::round(std::lerp(lower_bound, upper_bound, rank / counts[index]));
+      return std::round(10 * std::lerp(lower_bound, upper_bound, rank / counts[index])) / 10;
     }
     rank -= counts[index];
     lower_bound = upper_bound;
