@@ -331,9 +331,7 @@ def test_order_for_one_auction_never_executes_in_another(cluster, desk):
     buyer.wait_for_exposure(filled=2 * PRICE)
 
 
-@pytest.mark.parametrize("call_kind", ["volatility", "second", pytest.param(
-    "first", marks=pytest.mark.xfail(reason="replace-before-call-notice", strict=True,
-                                     raises=pytest.fail.Exception))])
+@pytest.mark.parametrize("call_kind", ["volatility", "second", "first"])
 def test_sell_replaced_before_its_gateway_learns_of_the_call_takes_part(start_exchange, call_kind):
     cluster = start_exchange("stream.silence_timeout=600s")
     desk, price = RiskDesk(cluster), parse_price("103")

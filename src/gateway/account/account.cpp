@@ -16,23 +16,6 @@ bool is_valid_replace(const ClientRequest& request, const Order& original) {
           (!request.policy.is_post_only() && request.minimum_quantity == 0));
 }
 
-/// Returns whether the engine will probably keep the order, and its whole reservation, for an
-/// auction.
-bool may_await_auction(ExecutionPolicy policy, InstrumentId instrument_id,
-                       const ReferenceData& data) {
-  return policy.get_cross() != CrossType::kNone ||
-         data.get_trading_data().is_in_call(instrument_id);
-}
-
-/// Returns whether the instrument uses calls. Its engine and the feed can then have one that the
-/// stream has yet to report.
-bool uses_calls(InstrumentId instrument_id, const ReferenceData& data) {
-  const TradingData& trading = data.get_trading_data();
-  return trading.get_status(instrument_id).auction_count != 0 ||
-         (!trading.get_rule_table().is_empty() &&
-          trading.get_rule_table().get_rules(instrument_id).volatility_bps != 0);
-}
-
 /// A market order is checked and reserved at the band's highest price, on both sides.
 Price select_price(const ClientRequest& request, const Instrument& instrument) {
   if (request.policy.is_market()) [[unlikely]] {
@@ -42,11 +25,11 @@ Price select_price(const ClientRequest& request, const Instrument& instrument) {
   return request.price;
 }
 
-Order make_replacement(const Order& original, const ClientRequest& request, Price price,
-                       bool may_wait) {
+Order make_replacement(const Order& original, const ClientRequest& request, Price price) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
-  const bool is_more_aggressive =
-      is_buy(original.side) ? price > original.price : price < original.price;
+  // Even a less aggressive sell executes above its limit in a call that the stream has yet to show.
+  const bool is_passive_buy = is_buy(original.side) && price <= original.price &&
+                              request.policy.can_rest() && !original.may_take_liquidity;
   return {.id = request.order_id,
           .instrument_id = original.instrument_id,
           .engine_id = original.engine_id,
@@ -58,9 +41,7 @@ Order make_replacement(const Order& original, const ClientRequest& request, Pric
                          original.attributes.capacity},
           .minimum_quantity = request.minimum_quantity,
           .policy = request.policy.inherit_cross(original.policy),
-          .may_take_liquidity = original.may_take_liquidity || is_more_aggressive ||
-                                !request.policy.can_rest() || may_wait ||
-                                original.kept_reserve_price > original.price,
+          .may_take_liquidity = !is_passive_buy,
           .is_pending_replacement = true};
 }
 
@@ -249,10 +230,7 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
                       .attributes = request.attributes,
                       .arrival_time_us = to_wrapping_microseconds(arrival_time),
                       .minimum_quantity = request.minimum_quantity,
-                      .kept_reserve_price = may_await_auction(request.policy, instrument->id,
-                                                              get_context().reference_data)
-                                                ? reservation->reserve_price
-                                                : Price{},
+                      .kept_reserve_price = reservation->reserve_price,
                       .policy = request.policy,
                       .may_take_liquidity = true,
                       .requests_commit_time = request.requests_commit_time};
@@ -280,12 +258,7 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
   }
   const Instrument& instrument =
       *get_context().reference_data.find_instrument(original->instrument_id);
-  const bool may_wait =
-      may_await_auction(original->policy, instrument.id, get_context().reference_data);
-  Order order = make_replacement(*original, request, select_price(request, instrument), may_wait);
-  if (!is_buy(order.side) && uses_calls(instrument.id, get_context().reference_data)) {
-    order.may_take_liquidity = true;  // So that it reserves for any auction price.
-  }
+  Order order = make_replacement(*original, request, select_price(request, instrument));
   const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
   const Price old_price =
       original->may_take_liquidity ? original->price : original->get_reserve_price();
@@ -318,7 +291,7 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
     if (has_position_check_) [[unlikely]] {
       position_check_->add_open_order(&order);  // Both orders count until the answer.
     }
-    order.kept_reserve_price = may_wait ? reservation->reserve_price : Price{};
+    order.kept_reserve_price = reservation->reserve_price;
     orders_.send_replace(order, *original, request.quantity, *reservation,
                          get_ledger().limits.self_trade_prevention);
   }

@@ -25,8 +25,8 @@ struct alignas(64) Order {
   std::uint32_t arrival_time_us = 0;        // Monotonic, modulo 2^32; only for the latency metric.
   std::uint32_t pending_replace_count = 0;  // Unanswered Replaces of this order.
   Quantity minimum_quantity = 0;            // 0 for none.
-  /// Of a sell that awaits an auction, if it exceeds `price`; else 0. See Outcome::kReserved. Until
-  /// the order is answered, it is only what the gateway expects.
+  /// The reserve price of a sell that awaits an auction; else at most `price`. Any unanswered sell
+  /// may do so, because its engine can be in a call. See Outcome::kReserved.
   Price kept_reserve_price{};
   ExecutionPolicy policy;
   Side modified_side{};             // Of the newest Modify; Side{} for none.

@@ -492,6 +492,9 @@ inline void OrderTracker::on_request_answered(const EngineResponse& response, Us
     // The last response may be for another order, which self-trade prevention has canceled.
     if (Order* const taker = orders_.find(request.taker_order_id)) {
       taker->may_take_liquidity = false;
+      if (response.message.outcome != Outcome::kReserved) {
+        taker->kept_reserve_price = {};
+      }
     }
   }
 }
@@ -537,14 +540,12 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
   switch (message.outcome) {
     case Outcome::kAccepted:
       report.type = ReportType::kAccepted;
-      order.kept_reserve_price = {};
       report.commit_time = order.requests_commit_time ? response.commit_time : WallTime{};
       context_.metrics.latency_histogram.record_value(
           to_wrapping_microseconds(context_.now.monotonic) - order.arrival_time_us);
       break;
     case Outcome::kReplaced:
       report.type = ReportType::kReplaced;
-      order.kept_reserve_price = {};
       report.original_order_id = message.get_original_order_id();
       order.executed_quantity += order.open_quantity - message.quantity;  // Raced the replace.
       order.open_quantity = message.quantity;

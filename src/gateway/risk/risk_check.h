@@ -44,11 +44,8 @@ class RiskCheck {
                                                        const Order& order, Quantity chain_quantity,
                                                        const Instrument& instrument,
                                                        const OrderTracker& orders) const {
-    const Price max_sell_price = order.may_take_liquidity
-                                     ? get_max_sell_price(instrument, chain_quantity, orders)
-                                     : order.price;
     return compute_replace_reservation(old_terms, {order.side, order.price, order.open_quantity},
-                                       max_sell_price,
+                                       get_max_sell_price(instrument, chain_quantity, orders),
                                        get_available_in_order(is_buy(order.side), orders));
   }
 

@@ -356,6 +356,22 @@ TEST_F(RequestOrderTest, ReplaceReservesTheSurplusOfItsUnansweredOriginal) {
               ElementsAre("accepted 1 100", "executed 1 50@98", "replaced 1>2 52"));
 }
 
+TEST_F(RequestOrderTest, OrderWaitsForTheSurplusOfASellInACallThatTheStreamHasYetToShow) {
+  config.stream.silence_timeout = 1h;
+  TestClient client = start_session();
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_reference_data(EventType::kTradingAction,
+                        TradingAction{.kind = TradingAction::Kind::kCall});
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind) {
+    return source.role == Role::kEngine && destination == kGateway0;
+  });
+  EXPECT_THAT(client.execute_requests(make_sell(1, 9, 90)), IsEmpty());
+  client.send_requests(make_cancel(1), make_buy(2, 10));
+  delay_engine(0);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("accepted 1 9"));
+  EXPECT_THAT(release_engine(client), ElementsAre("canceled 1 9 U", "accepted 2 10"));
+}
+
 TEST_F(RequestOrderTest, OrderWaitsForASelfTradeCancel) {
   genesis.accounts[0].limits.self_trade_prevention = SelfTradePrevention::kCancelOldest;
   TestClient client = start_session();
