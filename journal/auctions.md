@@ -23,6 +23,22 @@ written first. With two orders it has 352,199 states for a gross account and 588
 Each cancellation can move the price. Selecting it again from scratch is quadratic, so the price never falls from one round
 to the next, and all rounds together are linear. `NaiveAuction` tries every price instead; 50,000 random books and the simulator compare the two.
 
+### A replace that precedes its gateway's notice of the call
+
+A client sees a call on the feed two hops before its gateway does, and much earlier during a sequencer failover. A sell that it then replaced at
+the same or a higher price reserved only its limit, and the auction canceled it. A model tester found that.
+
+| Option | Result |
+|---|---|
+| Reserve the surplus only for instruments that have had a call or have a volatility band | The first fix. It missed an instrument's first call |
+| Always reserve it, as a new sell does | Complete, but an account at its limit then waits a round trip for each such replace: `AtLimitTest` `reprices` took 37 ms against its bound of 30. In the history as "Reserve every replace of a sell at the highest band price" |
+| Never reserve it outside a known call, and let the engine reject the wrong assumption | Not built. Every client that follows the feed would get rejects at each call's start |
+| Reserve it whenever it fits, and otherwise state the assumption | `reprices` took 31 ms: the surplus in flight delays later requests |
+| **Reserve it if it fits and no request is held. Otherwise set `assumes_no_call`, which gets `stale_control` in a call** | Chosen: 20 ms |
+
+The same lag understated what a cancel of an unanswered sell can release, so a later order could be refused wrongly. Each unanswered sell now
+counts with its whole reservation.
+
 ## Executing a large auction
 
 | Option | Result |

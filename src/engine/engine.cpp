@@ -438,6 +438,12 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
     if (const auto reason = statuses_.check_order(instrument_id, request.price, request.policy)) {
       return reason;
     }
+    if constexpr (requires { request.assumes_no_call; }) {
+      if (request.assumes_no_call && statuses_.must_wait(instrument_id, request.policy)) {
+        stale_control_count_.add();
+        return RejectReason::kStaleControl;
+      }
+    }
   }
   if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
     return RejectReason::kOverloaded;

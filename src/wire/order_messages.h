@@ -129,7 +129,10 @@ struct ReplaceRequest {
   Price reserve_price{};
   SelfTradePrevention self_trade_prevention{};
   Flag reports_chain = false;  // See TradeReport::chain_quantity. Older logs have false.
-  std::array<std::uint8_t, 2> padding{};
+  /// The sell has reserved only its limit, although more might fit. In a call it gets
+  /// kStaleControl, because an auction at a higher price would cancel it.
+  Flag assumes_no_call = false;
+  std::uint8_t padding = 0;
   Money additional_reserved;
   OrderAttributes attributes;
 };

@@ -243,6 +243,10 @@ void ModelEngine::on_request(const ReplaceRequest& request, Quantity minimum_qua
   if (original == nullptr || !is_acceptable(request, original->instrument_id)) {
     return;
   }
+  if (request.assumes_no_call && phases_.get_cross(original->instrument_id) != CrossType::kNone) {
+    ++truth_.environment.coverage["sim_replaces_behind_calls"];
+    return;
+  }
   const Quantity quantity =
       request.quantity - std::min(request.quantity, original->chain_executed_quantity);
   const std::int64_t required = std::int64_t{to_underlying(request.reserve_price)} * quantity;

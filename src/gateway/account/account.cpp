@@ -25,11 +25,11 @@ Price select_price(const ClientRequest& request, const Instrument& instrument) {
   return request.price;
 }
 
-Order make_replacement(const Order& original, const ClientRequest& request, Price price) {
+Order make_replacement(const Order& original, const ClientRequest& request, Price price,
+                       bool is_in_call) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
-  // Even a less aggressive sell executes above its limit in a call that the stream has yet to show.
-  const bool is_passive_buy = is_buy(original.side) && price <= original.price &&
-                              request.policy.can_rest() && !original.may_take_liquidity;
+  const bool is_more_aggressive =
+      is_buy(original.side) ? price > original.price : price < original.price;
   return {.id = request.order_id,
           .instrument_id = original.instrument_id,
           .engine_id = original.engine_id,
@@ -41,7 +41,9 @@ Order make_replacement(const Order& original, const ClientRequest& request, Pric
                          original.attributes.capacity},
           .minimum_quantity = request.minimum_quantity,
           .policy = request.policy.inherit_cross(original.policy),
-          .may_take_liquidity = !is_passive_buy,
+          .may_take_liquidity = original.may_take_liquidity || is_more_aggressive ||
+                                !request.policy.inherit_cross(original.policy).can_rest() ||
+                                is_in_call || original.get_certain_reserve_price() > original.price,
           .is_pending_replacement = true};
 }
 
@@ -258,13 +260,14 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
   }
   const Instrument& instrument =
       *get_context().reference_data.find_instrument(original->instrument_id);
-  Order order = make_replacement(*original, request, select_price(request, instrument));
+  Order order =
+      make_replacement(*original, request, select_price(request, instrument),
+                       get_context().reference_data.get_trading_data().is_in_call(instrument.id));
   const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
-  const Price old_price =
-      original->may_take_liquidity ? original->price : original->get_reserve_price();
-  const OrderTerms old_terms{order.side, old_price, original->get_uncanceled_quantity()};
-  const auto reservation =
-      risk_.fit_replace(old_terms, order, request.quantity, instrument, orders_);
+  const OrderTerms old_terms{order.side, original->get_certain_reserve_price(),
+                             original->get_uncanceled_quantity()};
+  const auto reservation = risk_.fit_replace(old_terms, order, request.quantity, instrument,
+                                             orders_, has_held_requests_);
   if (reason != RejectReason{} || !reservation || reservation->is_truncated) [[unlikely]] {
     if (reason != RejectReason::kOverloaded && orders_.may_change_order(*original)) {
       return HoldReason::kReleases;  // They decide whether it is ignored, and what it requires.

@@ -39,6 +39,10 @@ struct alignas(64) Order {
 
   /// Returns what each share reserves while the order rests.
   [[nodiscard]] Price get_reserve_price() const { return std::max(price, kept_reserve_price); }
+  /// Likewise, but the lower bound while the order is unanswered.
+  [[nodiscard]] Price get_certain_reserve_price() const {
+    return may_take_liquidity || is_pending_replacement ? price : get_reserve_price();
+  }
   // What the order will have once its requested reductions have applied.
   [[nodiscard]] Quantity get_uncanceled_quantity() const {
     return std::min(open_quantity, cancel_quantity);

@@ -126,6 +126,7 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                                                     .reserve_price = reservation.reserve_price,
                                                     .self_trade_prevention = mode,
                                                     .reports_chain = true,
+                                                    .assumes_no_call = reservation.assumes_no_call,
                                                     .additional_reserved = reservation.amount,
                                                     .attributes = order.attributes},
                                      add_pending_order(order, max_release, mode));
@@ -546,6 +547,9 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       break;
     case Outcome::kReplaced:
       report.type = ReportType::kReplaced;
+      if (message.completed_request != MessageType{}) {
+        order.kept_reserve_price = {};
+      }
       report.original_order_id = message.get_original_order_id();
       order.executed_quantity += order.open_quantity - message.quantity;  // Raced the replace.
       order.open_quantity = message.quantity;

@@ -12,6 +12,7 @@ struct Reservation {
   Price reserve_price{};      // An engine never executes the order above it.
   Money amount;               // To add to the exposure.
   bool is_truncated = false;  // With more available, `reserve_price` or `amount` would be higher.
+  bool assumes_no_call = false;  // See ReplaceRequest.
 };
 
 /// Returns the highest price at which a sell of `quantity` may execute: that of the highest resting

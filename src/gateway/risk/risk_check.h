@@ -43,10 +43,20 @@ class RiskCheck {
   [[nodiscard]] std::optional<Reservation> fit_replace(const OrderTerms& old_terms,
                                                        const Order& order, Quantity chain_quantity,
                                                        const Instrument& instrument,
-                                                       const OrderTracker& orders) const {
-    return compute_replace_reservation(old_terms, {order.side, order.price, order.open_quantity},
-                                       get_max_sell_price(instrument, chain_quantity, orders),
-                                       get_available_in_order(is_buy(order.side), orders));
+                                                       const OrderTracker& orders,
+                                                       bool has_held_requests) const {
+    const OrderTerms terms{order.side, order.price, order.open_quantity};
+    const Money available = get_available_in_order(is_buy(order.side), orders);
+    auto reservation = compute_replace_reservation(
+        old_terms, terms, get_max_sell_price(instrument, chain_quantity, orders), available);
+    if (reservation && (reservation->is_truncated || has_held_requests) &&
+        !order.may_take_liquidity && !is_buy(order.side)) [[unlikely]] {
+      // Only an auction needs the surplus, and it would delay the requests of an account at its
+      // limit.
+      reservation = compute_replace_reservation(old_terms, terms, order.price, available);
+      reservation->assumes_no_call = true;
+    }
+    return reservation;
   }
 
   /// `required` does not fit now. Returns a reason only if it cannot fit in request order: once

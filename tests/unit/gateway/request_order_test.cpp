@@ -372,6 +372,23 @@ TEST_F(RequestOrderTest, OrderWaitsForTheSurplusOfASellInACallThatTheStreamHasYe
   EXPECT_THAT(release_engine(client), ElementsAre("canceled 1 9 U", "accepted 2 10"));
 }
 
+TEST_F(RequestOrderTest, SellWithoutItsSurplusIsNotReplacedInACallThatTheStreamHasYetToShow) {
+  config.stream.silence_timeout = 1h;
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 10, 90));
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  change_reference_data(EventType::kTradingAction,
+                        TradingAction{.kind = TradingAction::Kind::kCall});
+  start_session("LARGE", 1).execute_requests(make_buy(1, 10, 100));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 2, 10, 90)),
+              ElementsAre("rejected 2 stale_control"));
+  release_engine(client);
+  EXPECT_THAT(client.execute_requests(make_replace(1, 3, 10, 100)), ElementsAre("replaced 1>3 10"));
+  change_reference_data(EventType::kTradingAction,
+                        TradingAction{.kind = TradingAction::Kind::kUncross});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("executed 3 10@100"));
+}
+
 TEST_F(RequestOrderTest, OrderWaitsForASelfTradeCancel) {
   genesis.accounts[0].limits.self_trade_prevention = SelfTradePrevention::kCancelOldest;
   TestClient client = start_session();
