@@ -77,6 +77,7 @@ Result<> UdpSender::load_routes(const Deployment& deployment) {
   KESTREL_RETURN_IF_ERROR(set_send_options(bound_socket_));
   flush();
   routes_ = std::move(routes);
+  source_port_ = 0;  // The sockets that held it have closed.
   unprobed_routes_.clear();
   subscriber_routes_ = std::move(subscriber_routes);
   return {};
@@ -212,14 +213,20 @@ const FileDescriptor& UdpSender::select_socket(Route& route) {
   return route.connected_socket.is_open() ? route.connected_socket : bound_socket_;
 }
 
-Result<FileDescriptor> UdpSender::open_connected_socket(const SocketAddress& address) const {
+/// All connected sockets share one source port, because a host can have more routes than ephemeral
+/// ports. The first binds without SO_REUSEADDR, so that the kernel selects an unused port.
+Result<FileDescriptor> UdpSender::open_connected_socket(const SocketAddress& address) {
   SocketAddress source_address = get_local_address(bound_socket_);
-  source_address.native.sin_port = 0;
+  source_address.native.sin_port = source_port_;
+  const int is_port_shared = source_port_ != 0 ? 1 : 0;
   auto socket = open_socket(SOCK_DGRAM);
   KESTREL_RETURN_IF_ERROR(socket);
   KESTREL_RETURN_IF_ERROR(set_send_options(*socket));
+  KESTREL_RETURN_IF_ERROR(set_socket_option(*socket, SOL_SOCKET, SO_REUSEADDR, is_port_shared));
   KESTREL_RETURN_IF_ERROR(bind_socket(*socket, source_address));
+  KESTREL_RETURN_IF_ERROR(set_socket_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1));
   KESTREL_RETURN_IF_ERROR(connect_socket(*socket, address));
+  source_port_ = get_local_address(*socket).native.sin_port;
   return socket;
 }
 

@@ -53,7 +53,7 @@ class UdpSender {
   int transmit(Route& route, Bytes packets);
   void report_error(Route& route, int error);
   const FileDescriptor& select_socket(Route& route);
-  [[nodiscard]] Result<FileDescriptor> open_connected_socket(const SocketAddress& address) const;
+  [[nodiscard]] Result<FileDescriptor> open_connected_socket(const SocketAddress& address);
   [[nodiscard]] Result<> set_send_options(const FileDescriptor& socket) const;
 
   const FileDescriptor& bound_socket_;
@@ -62,6 +62,7 @@ class UdpSender {
   std::size_t max_packet_size_;
   std::size_t max_burst_bytes_;
   bool has_several_hosts_ = false;
+  in_port_t source_port_ = 0;  // Of the connected sockets, in network byte order; 0 without any.
   ByteBuffer packet_buffer_;
   NodeMap<Route> routes_;
   std::vector<NodeId> subscriber_routes_;  // With multicast, only kAllSubscribers.
