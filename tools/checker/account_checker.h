@@ -80,11 +80,28 @@ class alignas(64) AccountChecker {
   void on_withdrawal_request(Money amount) { refusal_check_.on_withdrawal_request(amount); }
   void allow_automatic_cancels() { restatement_check_.allow_automatic_cancels(); }
 
-  /// Prefetches the members that an order's messages and engine record use. Only stream events and
-  /// balance answers need the rest.
-  void prefetch_order_state() const {
-    prefetch_bytes(this, reinterpret_cast<const std::byte*>(&exposure_check_) -
-                             reinterpret_cast<const std::byte*>(this));
+  // Each prefetches the members that its input normally uses.
+  void prefetch_for_request() const {
+    prefetch_line(&view_session_index_);
+    state_.prefetch_order_members();
+  }
+  void prefetch_for_report() const {
+    prefetch_for_request();
+    state_.prefetch_exposure_members();
+    prefetch_line(&refusal_check_);
+    prefetch_line(&restatement_check_);
+  }
+  void prefetch_for_engine_record(EngineId engine_id) const {
+    state_.prefetch_order_members();
+    engine_log_check_.prefetch_fence(engine_id);
+    prefetch_line(&restatement_check_);
+  }
+  void prefetch_for_trade_report() const {
+    prefetch_for_request();
+    state_.prefetch_exposure_members();
+    prefetch_line(&restatement_check_);
+    prefetch_line(&exposure_check_);
+    prefetch_line(&balance_check_);
   }
 
   [[nodiscard]] const AccountState& get_state() const { return state_; }
@@ -126,20 +143,13 @@ class alignas(64) AccountChecker {
   void restate_order(const ouch::Accepted& report);
 
   AccountState state_;
+  // These share one cache line.
   std::uint32_t view_session_index_ = kNoSession;
   std::optional<std::uint32_t> client_id_;
   /// One client has received the account's reports without a hole. Otherwise executions may be
   /// missed or repeated, and requests may reuse ids.
   bool is_continuous_ = true;
   bool has_undelivered_executions_ = false;
-  RefusalCheck refusal_check_;
-  EngineLogCheck engine_log_check_;
-  RestatementCheck restatement_check_;
-  ExposureCheck exposure_check_;
-  BalanceCheck balance_check_;
-  std::multiset<OrderId> early_order_ids_;
-  /// Early orders whose session ended before its restatement. Its login can still take the account.
-  std::set<OrderId> abandoned_order_ids_;
   Epoch view_epoch_{};
   Epoch min_restatement_epoch_{};  // A restatement of a lower account epoch precedes the view.
   std::uint32_t view_day_number_ = 0;
@@ -147,6 +157,15 @@ class alignas(64) AccountChecker {
   std::uint32_t restart_day_number_ = 0;  // The latest day on which the order ids restarted.
   OrderId highest_unacked_id_{};          // Of the requests that were rejected or never answered.
   OrderId first_order_id_{};              // Lower ids were used before this history.
+  // Each check starts with the members that every order uses.
+  alignas(64) RefusalCheck refusal_check_;
+  alignas(64) EngineLogCheck engine_log_check_;
+  alignas(64) RestatementCheck restatement_check_;
+  alignas(64) ExposureCheck exposure_check_;
+  alignas(64) BalanceCheck balance_check_;
+  std::multiset<OrderId> early_order_ids_;
+  /// Early orders whose session ended before its restatement. Its login can still take the account.
+  std::set<OrderId> abandoned_order_ids_;
 };
 
 }  // namespace kestrel::history

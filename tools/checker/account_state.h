@@ -8,6 +8,7 @@
 #include "checker/check_result.h"
 #include "checker/execution_matcher.h"
 #include "checker/order_table.h"
+#include "checker/pipeline.h"
 #include "core/decimal.h"
 #include "stream/trading_data.h"
 
@@ -42,27 +43,33 @@ struct ShardState {
 };
 
 /// One account as its clients and the stream show it. All checks read this.
-struct AccountState {
+struct alignas(64) AccountState {
+  // Every order message and engine record uses these two cache lines.
   ShardState& shard;
+  OrderTable orders;
   AccountId id{};
   RequestIndex request_count = 0;
-  OrderTable orders;
-  Exposure open_value;      // Of the open orders, at their limit prices.
-  Exposure executed_value;  // Received by a client, or traded before the first login.
-  /// A missing execution lowers the gross exposure, but raises one side's net exposure.
-  bool has_all_executions = true;
   OrderId highest_accepted_id{};
   OrderId highest_reused_id{};  // Late evidence of an id up to it may be of an earlier day's order.
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
-  Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.
+  /// A missing execution lowers the gross exposure, but raises one side's net exposure.
+  bool has_all_executions = true;
   bool has_range_error = false;
   // An order that awaits an auction can reserve more than a history shows. The account has had:
   bool has_sell_or_market_order = false;
   bool has_auction_only_order = false;
-  AccountReplay replay;
-  Money reserved_volume;                 // Of all trade reports, at their reserve prices.
+  Epoch spent_epoch{};                   // The highest with a valid order in an engine's log.
   std::vector<Epoch> id_restart_epochs;  // Sorted. Each may reuse the ids of lower epochs.
   Epoch min_series_epoch{};  // The ids may also have restarted at an unknown epoch below it.
+
+  // Reports also use the next two.
+  Exposure open_value;      // Of the open orders, at their limit prices.
+  Exposure executed_value;  // Received by a client, or traded before the first login.
+  Money reserved_volume;    // Of all trade reports, at their reserve prices.
+  AccountReplay replay;
+
+  void prefetch_order_members() const { prefetch_lines<2>(this); }
+  void prefetch_exposure_members() const { prefetch_lines<2>(&open_value); }
 
   static constexpr std::uint8_t kUnknownIdSeries = UINT8_MAX;
 

@@ -6,11 +6,23 @@
 #include <bit>
 
 #include "checker/shard_accounts.h"
+#include "core/heap.h"
 
 namespace kestrel::history {
 namespace {
 
-constexpr int kThreadNiceValue = 10;  // The cluster's own background threads go first.
+constexpr int kThreadNiceValue = 10;     // The cluster's own background threads go first.
+constexpr Duration kIdleInterval = 4ms;  // Other threads evict the caches during each sleep.
+
+/// Accounts and orders are read at random, so each access to a base page would miss the TLB.
+void reserve_huge_pages(std::size_t account_count) {
+  constexpr std::size_t kBytesPerAccount = 6 << 10;
+  constexpr std::size_t kMaxBytes = 60 << 20;  // A thread's arena grows in heaps of 64 MiB.
+  constexpr std::size_t kMinAccountCount = 1'000;
+  if (account_count >= kMinAccountCount) {
+    reserve_heap(std::min(account_count * kBytesPerAccount, kMaxBytes));
+  }
+}
 
 }  // namespace
 
@@ -26,6 +38,7 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
                      .trades = TradeRing{std::bit_floor(std::max<std::size_t>(
                          config.retained_trade_count / config.shard_count, 1))}})},
       log_queue_{log_queue} {
+  reserve_huge_pages(config.accounts.size() / config.shard_count);
   for (const AccountConfig& account : config.accounts) {
     if (account.shard_index == shard_index) {
       accounts_->get_account(account);
@@ -39,7 +52,8 @@ void CheckerShard::start_thread() {
   thread_ = std::jthread{[this](const std::stop_token& stop_token) {
     ::pthread_setname_np(::pthread_self(), "checker");
     std::ignore = ::nice(kThreadNiceValue);  // On Linux, it applies to the calling thread.
-    for (bool is_stopping = false; !is_stopping; std::this_thread::sleep_for(1ms)) {
+    reserve_huge_pages(accounts_->count_accounts());
+    for (bool is_stopping = false; !is_stopping; std::this_thread::sleep_for(kIdleInterval)) {
       is_stopping = stop_token.stop_requested();
       while (check_oldest_entry()) {
       }

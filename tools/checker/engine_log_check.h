@@ -12,6 +12,12 @@ namespace kestrel::history {
 class EngineLogCheck {
  public:
   void on_record(AccountState& account, const EngineRecord& record);
+  /// Assumes that the fences are inline, because reading their address would miss the cache.
+  void prefetch_fence(EngineId engine_id) const {
+    const auto* const address = reinterpret_cast<const std::byte*>(&fences_);
+    prefetch_line(address);
+    prefetch_line(address + sizeof(std::vector<Fence>) + to_underlying(engine_id) * sizeof(Fence));
+  }
   /// Erases the stale requests whose orders have left the table without an ack.
   void prune_stale_requests(AccountState& account);
   [[nodiscard]] bool is_awaiting_logs(const AccountState& account) const;

@@ -13,7 +13,9 @@ namespace kestrel::history {
 /// reject. Reading may start within the log, so a rule applies once its inputs have been read.
 class EngineRules {
  public:
-  void on_stamp(GatewayId gateway_id, const Stamp& stamp) { stamps_[gateway_id] = stamp; }
+  void on_stamp(GatewayId gateway_id, const Stamp& stamp) {
+    stamps_.at(to_underlying(gateway_id)) = stamp;
+  }
 
   void on_command(const StreamEvent& event) {
     if (event.type == EventType::kInstrumentChanged) {
@@ -40,8 +42,8 @@ class EngineRules {
   [[nodiscard]] std::optional<EngineRecordType> find_broken_rule(const EngineRecord& order,
                                                                  InstrumentId instrument_id,
                                                                  LogTime time) const {
-    if (const auto stamp = stamps_.find(order.gateway_id); stamp != stamps_.end()) {
-      const auto& [type, padding, stamp_time, sequence] = stamp->second;
+    if (const std::optional<Stamp>& stamp = stamps_.at(to_underlying(order.gateway_id))) {
+      const auto& [type, padding, stamp_time, sequence] = *stamp;
       if (stamp_time < time - kOrderDeadline || stamp_time > time + kOrderDeadline) {
         return EngineRecordType::kExpiredOrder;
       }
@@ -63,7 +65,7 @@ class EngineRules {
 
  private:
   Sequence open_sequence_{};
-  std::map<GatewayId, Stamp> stamps_;
+  std::vector<std::optional<Stamp>> stamps_{kMaxGatewayCount};  // Indexed by GatewayId.
   std::map<AccountId, Sequence> control_sequences_;
   std::map<InstrumentId, Instrument> instruments_;
 };

@@ -19,12 +19,12 @@ enum class SessionId : std::uint32_t {};
 /// overlap.
 class MessageBatch {
  public:
-  static constexpr std::size_t kCapacity = 64;
+  static constexpr std::size_t kCapacity = 256;
 
   struct Message {
     SessionId session_id{};
     std::uint32_t offset = 0;
-    std::uint32_t size = 0;
+    std::uint16_t size = 0;  // A SoupBinTCP packet's size has 16 bits.
     bool is_report = false;
   };
 
@@ -34,7 +34,7 @@ class MessageBatch {
     }
     prefetch_line(bytes_.data() + std::min(byte_count_ + 4 * kOrderMessageSize, bytes_.size()));
     std::copy(bytes.begin(), bytes.end(), bytes_.data() + byte_count_);
-    const auto size = static_cast<std::uint32_t>(bytes.size());
+    const auto size = static_cast<std::uint16_t>(bytes.size());
     messages_.emplace_back(session_id, byte_count_, size, is_report);
     byte_count_ += size;
   }
@@ -44,9 +44,11 @@ class MessageBatch {
     byte_count_ = 0;
   }
 
-  void prefetch_messages() const {
-    prefetch_object(messages_);
-    prefetch_bytes(bytes_.data(), byte_count_);
+  /// Another core wrote the messages. Call it for each, in order.
+  void prefetch_later_messages(const Message& message) const {
+    constexpr std::size_t kDistance = 16;
+    prefetch_line(&message + kDistance);
+    prefetch_line(bytes_.data() + message.offset + kDistance * kOrderMessageSize);
   }
 
   [[nodiscard]] bool is_full() const { return messages_.size() == kCapacity; }
@@ -58,7 +60,7 @@ class MessageBatch {
   }
 
  private:
-  static constexpr std::size_t kOrderMessageSize = 72;  // Upper bound.
+  static constexpr std::size_t kOrderMessageSize = 56;  // The mean is about 45.
 
   ByteBuffer bytes_ = ByteBuffer(kCapacity * kOrderMessageSize);
   std::uint32_t byte_count_ = 0;
@@ -101,8 +103,8 @@ class InputBacklog {
   }
 
  private:
-  /// About 3 GB, or 12 million orders. A checker that lags less finishes after the run.
-  static constexpr std::size_t kMaxEntryCount = 1 << 19;
+  /// About 2 GB, or 12 million orders. A checker that lags less finishes after the run.
+  static constexpr std::size_t kMaxEntryCount = 1 << 17;
 
   std::deque<Entry> storage_ = std::deque<Entry>(1);
   Entry* open_entry_ = &storage_.front();

@@ -10,7 +10,7 @@
 namespace kestrel::history {
 namespace {
 
-constexpr Duration kIdleInterval = 1ms;
+constexpr Duration kIdleInterval = 4ms;    // Each poll rereads the journal's incomplete block.
 constexpr Duration kFailureTimeout = 30s;  // Longer than any outage that a fault test injects.
 constexpr Duration kMinFinishTime = 100ms;
 constexpr Duration kRetentionInterval = 50ms;  // An engine keeps a log segment for seconds.

@@ -9,9 +9,8 @@
 namespace kestrel::history {
 namespace {
 
-// A load thread applies a whole batch between two sends, so batches are small.
-constexpr std::size_t kBatchRecordsPerShard = 128;
-constexpr std::size_t kMaxQueuedBatchCount = 32'768;
+constexpr std::size_t kBatchRecordsPerShard = 512;  // A batch fits the L1 cache.
+constexpr std::size_t kMaxQueuedBatchCount = 16'384;
 
 EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, GatewayId gateway_id,
                                const auto& request) {

@@ -129,7 +129,10 @@ class OrderTable {
     if (index == ids_.size() || ids_[index] >= id) {
       return index;
     }
-    for (std::size_t count = ids_.size() - index; count > 1; count -= count / 2) {
+    // Likewise, its distance from `index` is at most that from the id there.
+    const std::size_t max_count = to_underlying(id) - to_underlying(ids_[index]);
+    for (std::size_t count = std::min(ids_.size() - index, max_count); count > 1;
+         count -= count / 2) {
       index += count / 2 * static_cast<std::size_t>(ids_[index + count / 2] < id);
     }
     return index + 1;

@@ -86,7 +86,8 @@ class ReplicaCursor {
   }
 
  private:
-  static constexpr Duration kMinIdleTimeout = 50ms;
+  /// Reopening decodes up to a whole segment, so an ordinary delay of a write must not cause it.
+  static constexpr Duration kMinIdleTimeout = 200ms;
   static constexpr Duration kMaxIdleTimeout = 400ms;
 
   Result<> open_replica() {

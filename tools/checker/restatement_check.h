@@ -74,8 +74,8 @@ class RestatementCheck {
                                                const MissingOrder& order);
   void check_missing_orders(const AccountState& account, OrderId traded_order_id);
 
-  EngineVector<OrderId> last_acked_ids_;
   std::vector<MissingOrder> missing_orders_;
+  EngineVector<OrderId> last_acked_ids_;
   bool has_automatic_cancels_ = false;
   Sequence kill_end_sequence_{};     // An order sent before it may have been canceled by a kill.
   Sequence mass_cancel_sequence_{};  // Of the risk desk's latest.

@@ -11,8 +11,36 @@ std::uint64_t compute_key(AccountId account_id) {
 
 }  // namespace
 
+/// `prefetch_account` sets the account of an input's hint, or leaves it null if no order is needed.
+void ShardAccounts::run_stages(std::size_t count, auto&& prefetch_input, auto&& prefetch_account,
+                               auto&& apply_input) {
+  hints_.resize(std::max(hints_.size(), count));
+  const auto prefetch_id = [&](std::size_t index) {
+    if (const Hint& hint = hints_[index]; hint.account != nullptr) {
+      hint.account->get_state().orders.prefetch_id(hint.order_id);
+    }
+  };
+  const auto prefetch_order = [&](std::size_t index) {
+    if (const Hint& hint = hints_[index]; hint.account != nullptr) {
+      hint.account->get_state().orders.prefetch_order(hint.order_id);
+    }
+  };
+  run_pipeline(count, prefetch_input, prefetch_account, prefetch_id, prefetch_order, apply_input);
+}
+
+void ShardAccounts::prefetch_record(const auto& record) const {
+  constexpr std::size_t kDistance = 16;  // Another core wrote the records.
+  prefetch_line(&record + kDistance);
+  accounts_by_id_.prefetch(compute_key(record.account_id));
+}
+
+AccountChecker& ShardAccounts::find_or_add_account(AccountId account_id) {
+  const AccountEntry* const entry = accounts_by_id_.find(compute_key(account_id));
+  return entry != nullptr ? *entry->account : get_account({account_id});
+}
+
 AccountChecker& ShardAccounts::get_account(const AccountConfig& config) {
-  if (const AccountEntry* entry = accounts_by_id_.find(compute_key(config.id))) [[likely]] {
+  if (const AccountEntry* entry = accounts_by_id_.find(compute_key(config.id))) {
     return *entry->account;
   }
   accounts_by_id_.insert({compute_key(config.id), &accounts_.emplace_back(state_, config)});
@@ -38,65 +66,35 @@ void ShardAccounts::end_session(SessionId session_id) {
   }
 }
 
-AccountSession* ShardAccounts::find_session(SessionId session_id, std::uint8_t account_index) {
-  std::vector<AccountSession>& session = sessions_.at(to_underlying(session_id));
-  return account_index < session.size() ? &session[account_index] : nullptr;
-}
-
 void ShardAccounts::apply_messages(const MessageBatch& batch) {
-  prefetch_messages(batch);
-  for (const MessageBatch::Message& message : batch.get_messages()) {
+  const auto messages = batch.get_messages();
+  const auto read_hint = [&](std::size_t index) {
+    const MessageBatch::Message& message = messages[index];
+    const Bytes bytes = batch.get_bytes(message);
+    batch.prefetch_later_messages(message);
+    const ouch::OrderHint hint = ouch::read_order_hint(bytes, message.is_report);
+    AccountSession* const session = find_session(message.session_id, hint.account_index);
+    hints_[index] = {session, nullptr, hint.order_id};
+    prefetch_line(session);
+    ouch::visit_if_type<ouch::Executed>(bytes, [&](const ouch::Executed& report) {
+      state_.executions.prefetch_execution(report.match_number, report.liquidity);
+    });
+  };
+  const auto prefetch_account = [&](std::size_t index) {
+    if (Hint& hint = hints_[index]; hint.session != nullptr) {
+      hint.account = &hint.session->get_account();
+      messages[index].is_report ? hint.account->prefetch_for_report()
+                                : hint.account->prefetch_for_request();
+    }
+  };
+  run_stages(messages.size(), read_hint, prefetch_account, [&](std::size_t index) {
+    const MessageBatch::Message& message = messages[index];
     if (message.is_report) {
       apply_report(message.session_id, batch.get_bytes(message));
     } else {
       apply_request(message.session_id, batch.get_bytes(message));
     }
-  }
-}
-
-void ShardAccounts::prefetch_messages(const MessageBatch& batch) {
-  batch.prefetch_messages();
-  boost::container::static_vector<std::pair<AccountSession*, OrderId>, MessageBatch::kCapacity>
-      session_orders;
-  for (const MessageBatch::Message& message : batch.get_messages()) {
-    const Bytes bytes = batch.get_bytes(message);
-    const ouch::OrderHint hint = ouch::read_order_hint(bytes, message.is_report);
-    if (AccountSession* session = find_session(message.session_id, hint.account_index)) {
-      prefetch_object(*session);
-      session_orders.emplace_back(session, hint.order_id);
-    }
-    prefetch_execution(bytes);
-  }
-  batch_orders_.clear();
-  for (const auto& [session, order_id] : session_orders) {
-    batch_orders_.emplace_back(&session->get_account(), order_id);
-  }
-  prefetch_orders();
-}
-
-void ShardAccounts::prefetch_execution(Bytes message) const {
-  ouch::visit_if_type<ouch::Executed>(message, [&](const ouch::Executed& report) {
-    state_.executions.prefetch_execution(report.match_number, report.liquidity);
   });
-}
-
-void ShardAccounts::prefetch_account_entries(const auto& records) const {
-  prefetch_bytes(records.data(), records.size_bytes());  // Another core wrote them.
-  for (const auto& record : records) {
-    accounts_by_id_.prefetch(compute_key(record.account_id));
-  }
-}
-
-void ShardAccounts::prefetch_orders() const {
-  for (const auto& [account, order_id] : batch_orders_) {
-    account->prefetch_order_state();
-  }
-  for (const auto& [account, order_id] : batch_orders_) {
-    account->get_state().orders.prefetch_id(order_id);
-  }
-  for (const auto& [account, order_id] : batch_orders_) {
-    account->get_state().orders.prefetch_order(order_id);
-  }
 }
 
 void ShardAccounts::apply_request(SessionId session_id, Bytes message) {
@@ -141,47 +139,48 @@ void ShardAccounts::apply_log_batch(const LogBatch& batch) {
 }
 
 void ShardAccounts::apply_engine_records(std::span<const EngineRecord> records) {
-  prefetch_account_entries(records);
-  batch_orders_.clear();
-  for (const EngineRecord& record : records) {
+  const auto prefetch_account = [&](std::size_t index) {
+    const EngineRecord& record = records[index];
+    hints_[index] = {.order_id = record.order_id};
     if (record.type != EngineRecordType::kCommand) {
-      batch_orders_.emplace_back(&get_account({record.account_id}), record.order_id);
+      hints_[index].account = &find_or_add_account(record.account_id);
+      hints_[index].account->prefetch_for_engine_record(record.engine_id);
     }
-  }
-  prefetch_orders();
-  std::size_t index = 0;
-  for (const EngineRecord& record : records) {
+  };
+  const auto apply_record = [&](std::size_t index) {
+    const EngineRecord& record = records[index];
     if (record.type == EngineRecordType::kCommand) {
       state_.commands.add_command(record.engine_id, Sequence{to_underlying(record.epoch)});
     } else {
-      batch_orders_[index++].account->on_engine_record(record);
+      hints_[index].account->on_engine_record(record);
     }
-  }
+  };
+  run_stages(
+      records.size(), [&](std::size_t index) { prefetch_record(records[index]); }, prefetch_account,
+      apply_record);
 }
 
 void ShardAccounts::apply_events(std::span<const StreamEvent> events) {
-  prefetch_account_entries(events);
-  batch_orders_.clear();
-  for (const StreamEvent& event : events) {
-    if (event.type == EventType::kTradeReport) {
-      AccountChecker& account = get_account({event.account_id});
-      prefetch_object(account);
+  const auto prefetch_account = [&](std::size_t index) {
+    hints_[index] = {};
+    if (const StreamEvent& event = events[index]; event.type == EventType::kTradeReport) {
+      AccountChecker& account = find_or_add_account(event.account_id);
+      account.prefetch_for_trade_report();
       const auto report = event.get_body<TradeReport>();
       state_.executions.prefetch_execution(report.match_number, report.liquidity);
       if (report.reserve_price != report.price) {  // Otherwise the order is not looked up.
-        batch_orders_.emplace_back(&account, report.order_id);
+        hints_[index] = {.account = &account, .order_id = report.order_id};
       }
     }
-  }
-  prefetch_orders();
-  for (const StreamEvent& event : events) {
-    apply_event(event);
-  }
+  };
+  run_stages(
+      events.size(), [&](std::size_t index) { prefetch_record(events[index]); }, prefetch_account,
+      [&](std::size_t index) { apply_event(events[index]); });
 }
 
 void ShardAccounts::apply_event(const StreamEvent& event) {
   if (event.account_id != kNoAccount) {
-    get_account({event.account_id}).on_stream_event(event);
+    find_or_add_account(event.account_id).on_stream_event(event);
   } else if (event.type == EventType::kMarketChanged) {
     const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
     state_.expiry_end_sequence = is_open ? event.sequence : kMaxSequence;

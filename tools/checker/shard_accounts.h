@@ -9,12 +9,13 @@
 namespace kestrel::history {
 
 /// The accounts and sessions of one shard. It passes each input of a batch to its account, in
-/// order, after prefetching for the whole batch.
+/// order, and prefetches for the inputs that follow.
 class ShardAccounts {
  public:
   explicit ShardAccounts(ShardState state) : state_{std::move(state)} {}
 
   [[nodiscard]] ShardState& get_state() { return state_; }
+  [[nodiscard]] std::size_t count_accounts() const { return accounts_.size(); }
   /// Creates the account from `config` if it is new.
   AccountChecker& get_account(const AccountConfig& config);
 
@@ -34,16 +35,21 @@ class ShardAccounts {
     AccountChecker* account = nullptr;
   };
 
-  struct OrderAddress {
+  /// What an input probably refers to.
+  struct Hint {
+    AccountSession* session = nullptr;
     AccountChecker* account = nullptr;
     OrderId order_id{};
   };
 
-  [[nodiscard]] AccountSession* find_session(SessionId session_id, std::uint8_t account_index);
-  void prefetch_messages(const MessageBatch& batch);
-  void prefetch_execution(Bytes message) const;
-  void prefetch_account_entries(const auto& records) const;
-  void prefetch_orders() const;
+  [[nodiscard]] AccountSession* find_session(SessionId session_id, std::uint8_t account_index) {
+    std::vector<AccountSession>& session = sessions_.at(to_underlying(session_id));
+    return account_index < session.size() ? &session[account_index] : nullptr;
+  }
+  [[nodiscard]] AccountChecker& find_or_add_account(AccountId account_id);
+  void run_stages(std::size_t count, auto&& prefetch_input, auto&& prefetch_account,
+                  auto&& apply_input);
+  void prefetch_record(const auto& record) const;
   void apply_request(SessionId session_id, Bytes message);
   void apply_report(SessionId session_id, Bytes message);
   void apply_engine_records(std::span<const EngineRecord> records);
@@ -58,7 +64,7 @@ class ShardAccounts {
   std::deque<AccountChecker> accounts_;
   ProbingTable<AccountEntry> accounts_by_id_;
   std::vector<std::vector<AccountSession>> sessions_;  // Indexed by SessionId and UserRefIdx.
-  std::vector<OrderAddress> batch_orders_;             // Of the batch that is being applied.
+  std::vector<Hint> hints_;                            // Of the batch that is being applied.
 };
 
 }  // namespace kestrel::history

@@ -6,7 +6,7 @@
 namespace kestrel::history {
 namespace {
 
-constexpr Duration kIdleTimeout = 100ms;  // The feeder polls 100 times in it.
+constexpr Duration kIdleTimeout = 100ms;  // The feeder polls 25 times in it.
 
 /// Calls `publish` in the poll that follows three idle timeouts of finish_feeding.
 class SlowReader final : public LogReader {
@@ -31,7 +31,7 @@ class SlowReader final : public LogReader {
   std::function<void()> publish_;
   bool reports_fetch_;
   std::thread::id thread_id_ = std::this_thread::get_id();
-  int remaining_poll_count_ = 301;
+  int remaining_poll_count_ = 76;
 };
 
 void feed_checker(Checker& checker, std::function<void()> publish, bool reports_fetch) {

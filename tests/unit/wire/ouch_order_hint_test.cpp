@@ -30,6 +30,12 @@ TEST(OrderHintTest, NamesTheOrderOfEachFrequentMessage) {
   expect_correct_hint(Executed{.order_id = kOrderId});
 }
 
+TEST(OrderHintTest, NamesTheAccountOfAMessageWithFurtherOptions) {
+  expect_correct_hint(EnterOrder{.order_id = kOrderId, .requests_commit_time = true});
+  expect_correct_hint(Accepted{.order_id = kOrderId, .commit_time = 1});
+  expect_correct_hint(Executed{.order_id = kOrderId, .is_restated = true});
+}
+
 TEST(OrderHintTest, IsEmptyForATruncatedMessage) {
   EXPECT_EQ(read_order_hint(ByteBuffer(4, std::byte{1}), false).order_id, OrderId{});
   EXPECT_EQ(read_order_hint(ByteBuffer(12, std::byte{1}), true).order_id, OrderId{});
