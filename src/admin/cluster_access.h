@@ -5,6 +5,7 @@
 
 #include "admin/admin_node.h"
 #include "admin/queries/cluster_reader.h"
+#include "admin/queries/firm_members.h"
 #include "admin/queries/stream_end_cache.h"
 #include "stream/reference_data.h"
 #include "stream/trading_day.h"
@@ -69,6 +70,7 @@ class ClusterAccess {
   [[nodiscard]] const Deployment& get_initial_deployment() const { return initial_deployment_; }
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
   [[nodiscard]] StreamEndCache& get_stream_end_cache() { return stream_end_cache_; }
+  [[nodiscard]] FirmMemberCache& get_firm_member_cache() { return firm_member_cache_; }
 
  private:
   const Deployment& initial_deployment_;
@@ -77,6 +79,7 @@ class ClusterAccess {
   EventLoop& loop_;
   AdminNode& node_;
   StreamEndCache stream_end_cache_;
+  FirmMemberCache firm_member_cache_;
 
   std::mutex deployment_mutex_;  // Guards the next three members.
   std::filesystem::file_time_type config_time_;

@@ -92,6 +92,7 @@ struct BodyDescriber {
   Json operator()(const SettingLink& body) const {
     return {{"setting", get_event_traits(body.type).name}};
   }
+  Json operator()(const Operator& body) const { return describe_operator(body); }
   Json operator()(const FirmChange& body) const { return describe_firm(body.firm); }
   Json operator()(const TradingAction& body) const { return describe_trading_action(body); }
   Json operator()(const InstrumentStatus& body) const { return describe_instrument_status(body); }
@@ -184,6 +185,12 @@ Json describe_firm(const Firm& firm) {
           {"state", firm.is_blocked() ? blocked_state : "active"},
           {"limit", firm.limit == Money{} ? Json() : Json(format_money(firm.limit))},
           {"warning_percent", firm.get_warning_percent()}};
+}
+
+Json describe_operator(const Operator& entry) {
+  return {{"name", entry.id == OperatorId{} ? Json() : Json(trim_text(entry.name))},
+          {"role", get_operator_role_name(entry.role)},
+          {"revoked", bool{entry.is_revoked}}};
 }
 
 Json describe_instrument(const Instrument& instrument) {

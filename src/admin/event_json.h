@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "wire/operator.h"
 #include "wire/stream_event.h"
 
 // Amounts, prices and match numbers are strings, because a double cannot hold every value.
@@ -27,10 +28,16 @@ inline constexpr std::array<std::string_view, 2> kExposureModeNames{"gross", "ne
 }
 
 /// Returns the node name, or null for kNoGateway.
+inline constexpr std::array<std::string_view, 3> kOperatorRoleNames{"viewer", "risk", "admin"};
+[[nodiscard]] inline std::string_view get_operator_role_name(OperatorRole role) {
+  return kOperatorRoleNames.at(to_underlying(role));
+}
+
 [[nodiscard]] Json describe_gateway(GatewayId gateway_id);
 [[nodiscard]] Json describe_limits(const AccountLimits& limits);
 [[nodiscard]] Json describe_position_limit(const PositionLimit& limit);
 [[nodiscard]] Json describe_firm(const Firm& firm);
+[[nodiscard]] Json describe_operator(const Operator& entry);
 [[nodiscard]] Json describe_instrument(const Instrument& instrument);
 /// Omits the password hash.
 [[nodiscard]] Json describe_credential(const Credential& credential);

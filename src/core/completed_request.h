@@ -43,6 +43,12 @@ enum class RequestStatus : std::uint8_t {
   kFirmMismatch = 51,  // The accounts of a login or of a credit move must share a firm.
   kFirmBlocked = 52,
   kDefaultFirmLimit = 53,
+  kUnknownOperator = 54,
+  kOperatorExists = 55,
+  kOperatorRevoked = 56,  // Not an outcome of the request id.
+  kVenueOnly = 57,
+  kFirmLimitRaised = 58,
+  kBlockedByVenue = 59,
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

@@ -61,7 +61,8 @@ struct Firm {
   Flag is_suspended = false;
   std::uint8_t warning_percent = 0;  // Of a balance or of `limit`. 0 selects the default.
   Flag is_kill_pending = false;      // Some engine has not confirmed the kill.
-  std::array<std::uint8_t, 2> padding{};
+  Flag is_blocked_by_venue = false;  // The firm's own operators may not reinstate it.
+  std::uint8_t padding = 0;
 
   bool operator==(const Firm&) const = default;
 

@@ -653,6 +653,7 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kFirmAssigned:
     case EventType::kNextBalanceSet:
     case EventType::kCreditRetained:
+    case EventType::kOperatorChanged:
     case EventType::kInstrumentStatus:
       break;
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <httplib.h>
+#include <sodium.h>
 #include <strings.h>
 
 #include <algorithm>
@@ -40,6 +41,13 @@ std::string HttpResponse::get_header_value(const std::string& name) const {
     }
   }
   return "";
+}
+
+bool contains_token(std::span<const std::string> tokens, std::string_view token) {
+  return !token.empty() && std::ranges::any_of(tokens, [&](const std::string& expected) {
+    return token.size() == expected.size() &&
+           sodium_memcmp(token.data(), expected.data(), expected.size()) == 0;
+  });
 }
 
 HttpResponse make_json_response(int status, const nlohmann::json& body) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <span>
 #include <string>
 
 #include "core/time.h"
@@ -29,6 +30,7 @@ inline constexpr const char* kTimeoutHeader = "Kestrel-Timeout-Ms";
 /// A request as the server passes it to a handler.
 struct ReceivedRequest : HttpRequest {
   std::string remote_address;
+  std::string token;  // From "Authorization: Bearer <token>".
   MonotonicTime receive_time;
   Duration client_timeout = Duration::max();  // From kTimeoutHeader.
   /// Returns whether the client has closed its connection. Valid during the handler's call.
@@ -49,6 +51,9 @@ struct HttpResponse {
   /// Returns an empty string if there is no such header. Ignores the case of `name`.
   [[nodiscard]] std::string get_header_value(const std::string& name) const;
 };
+
+/// Compares in constant time. An empty `token` matches nothing.
+[[nodiscard]] bool contains_token(std::span<const std::string> tokens, std::string_view token);
 
 [[nodiscard]] HttpResponse make_json_response(int status, const nlohmann::json& body);
 /// The body is {"error": message}.

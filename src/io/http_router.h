@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "io/http_message.h"
 
@@ -24,13 +25,15 @@ struct HttpRoute {
   std::size_t max_body_bytes = 0;
   /// Called on the I/O thread for a request without the token. Its body is never read.
   std::function<void(const ReceivedRequest&)> on_unauthorized;
+  /// If set, replaces HttpRouter::tokens. It runs on the I/O thread.
+  std::function<bool(std::string_view token)> accepts_token;
 };
 
 /// What an HttpServer serves. It must not change once the server has started.
 struct HttpRouter {
   std::map<std::pair<std::string, std::string>, HttpRoute> routes;  // By method and path.
-  std::string token;                                                // If empty, none is accepted.
-  std::map<std::string, std::string> default_headers;               // Of every response.
+  std::vector<std::string> tokens;
+  std::map<std::string, std::string> default_headers;  // Of every response.
   /// Connections that have not presented the token. One more closes the oldest of them.
   std::size_t max_anonymous_count = 32;
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -57,10 +56,9 @@ awaitable<void> sleep_for(Duration duration) {
   co_await timer.async_wait(use_awaitable);
 }
 
-bool matches_token(std::string_view authorization, const std::string& token) {
-  const std::string expected = "Bearer " + token;
-  return !token.empty() && authorization.size() == expected.size() &&
-         sodium_memcmp(authorization.data(), expected.data(), expected.size()) == 0;
+std::string_view parse_bearer_token(std::string_view authorization) {
+  constexpr std::string_view kPrefix = "Bearer ";
+  return authorization.starts_with(kPrefix) ? authorization.substr(kPrefix.size()) : "";
 }
 
 HttpResponse make_login_refusal(bool is_throttled) {
@@ -69,8 +67,8 @@ HttpResponse make_login_refusal(bool is_throttled) {
     response.headers["Retry-After"] = "1";
     return response;
   }
-  HttpResponse response =
-      make_error_response(401, "expected the header \"Authorization: Bearer <admin_token>\"");
+  HttpResponse response = make_error_response(
+      401, "expected the header \"Authorization: Bearer <token>\" with a valid token");
   response.headers["WWW-Authenticate"] = "Bearer";
   return response;
 }
@@ -144,7 +142,9 @@ class Connection {
   // The right token never waits, because it may carry a kill switch. It is too long to guess, so
   // the delay only slows down a client that keeps sending a stale one.
   awaitable<std::optional<HttpResponse>> check_token() {
-    if (matches_token(parser_.get()[http::field::authorization], server_.router.token)) {
+    request_.token = parse_bearer_token(parser_.get()[http::field::authorization]);
+    if (route_->accepts_token ? route_->accepts_token(request_.token)
+                              : contains_token(server_.router.tokens, request_.token)) {
       move_to_list(&server_.authorized_connections);
       co_return std::nullopt;
     }

@@ -27,7 +27,9 @@ namespace fs = std::filesystem;
 /// The record of an action that returns a password has only the first half of the key.
 std::optional<admin::RequestKey> parse_request_key(Json& record) {
   if (record["request_id"].is_string()) {
-    return admin::make_request_key(record["request_id"].get<std::string>());
+    return admin::make_request_key(
+        record["request_id"].get<std::string>(),
+        record["operator_firm"].is_string() ? record["operator_firm"].get<std::string>() : "");
   }
   if (record["request_key"].is_string()) {
     return admin::RequestKey{

@@ -48,6 +48,7 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kTradingAction:
     case kInstrumentStatus:
     case kTradingRulesChanged:
+    case kOperatorChanged:
       return EventPosition::kAlone;
     // Imports, logins and the start of a day have any number of these.
     case kAccountCreated:

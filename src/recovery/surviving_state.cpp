@@ -149,6 +149,7 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
       .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count),
       .reference_events = risk.list_genesis_events()};
   data.get_trading_data().append_genesis_events(genesis.instruments, genesis.reference_events);
+  data.get_operator_table().append_genesis_events(genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
   }

@@ -144,6 +144,9 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
   } else if (event.type == kInstrumentLimitsSet) {
     add_changed_fields(pack_name(event.get_body<InstrumentLimits>().symbol),
                        {KeptFields::kMaxOrderNotional, KeptFields::kMaxOrderQuantity});
+  } else if (event.type == kOperatorChanged) {
+    const OperatorName name = event.get_body<Operator>().name;
+    add_setting(XXH3_64bits(name.data(), name.size()), 0);
   } else if (event.type == kFirmChanged && !is_firm_action(event, FirmAction::kCreate)) {
     // A suspension, a kill and a reinstatement change one setting.
     const auto change = event.get_body<FirmChange>();

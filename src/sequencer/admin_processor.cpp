@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/checkpoint_section.h"
+#include "sequencer/operator_validation.h"
 #include "sequencer/risk_validation.h"
 #include "wire/stream_messages.h"
 
@@ -261,7 +262,9 @@ void AdminProcessor::begin_phase(Step step) {
 }
 
 void AdminProcessor::admit_request() {
-  if (answer_duplicate(active_->peer, active_->outcome)) {
+  if (find_requester(active_->batch[0], state_) == nullptr) {
+    refuse_active_request(kOperatorRevoked);
+  } else if (answer_duplicate(active_->peer, active_->outcome)) {
     end_active_request();
   } else if (const RequestStatus status = check_admission(); status != kOk) {
     refuse_active_request(status);

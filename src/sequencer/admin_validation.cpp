@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sequencer/operator_validation.h"
 #include "sequencer/risk_validation.h"
 #include "sequencer/trading_validation.h"
 #include "wire/event_definitions.h"
@@ -100,6 +101,7 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
+    case EventType::kOperatorChanged:
       break;
   }
   return kInvalidArgument;
@@ -246,6 +248,8 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return complete_trading_action(event, state);
     case EventType::kTradingRulesChanged:
       return complete_rules_change(event, state);
+    case EventType::kOperatorChanged:
+      return complete_operator_change(event, request, state);
     case EventType::kInstrumentStatus:
     case EventType::kCreditRetained:
     case EventType::kBalanceSet:
@@ -282,14 +286,20 @@ Genesis make_accountless_genesis(const ExchangeState& state) {
 
 tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminRequest& request,
                                                                 const ExchangeState& state) {
+  const Operator* const requester = find_requester(request, state);
+  if (requester == nullptr) {
+    return tl::unexpected{kOperatorRevoked};
+  }
   if (request.reserved != decltype(request.reserved){}) {
     return tl::unexpected{kInvalidArgument};
   }
   StreamEvent event = request.event;
-  const RequestStatus status = complete_event(event, request, state);
+  RequestStatus status = check_firm_scope(*requester, request, state);
+  status = status == kOk ? complete_event(event, request, state) : status;
   if (status != kOk) {
     return tl::unexpected{status};
   }
+  record_blocking_party(event, *requester, state);
   return event;
 }
 
@@ -308,7 +318,7 @@ RequestStatus DryRun::try_request(const AdminRequest& request) {
   if (get_event_traits(request.event.type).origin != EventOrigin::kAdminBatch) {
     return kInvalidArgument;
   }
-  copy_.copy_subjects(source_, request.event);
+  copy_.copy_subjects(source_, request);
   const auto event = validate_admin_request(request, copy_);
   if (!event) {
     return event.error();

@@ -33,7 +33,12 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
   sink_(events);
 }
 
-void ExchangeState::copy_subjects(const ExchangeState& source, const StreamEvent& event) {
+void ExchangeState::copy_subjects(const ExchangeState& source, const AdminRequest& request) {
+  if (const Operator* const requester =
+          source.reference_data_.get_operator_table().find_active_operator(request.operator_id)) {
+    apply_reference_event(make_event(EventType::kOperatorChanged, kNoAccount, *requester));
+  }
+  const StreamEvent event = request.event;
   copy_ledger(source, event.account_id);
   if (event.type == EventType::kCredentialChanged) {
     copy_login(source, event.get_body<Credential>().username);

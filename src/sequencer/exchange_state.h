@@ -32,8 +32,9 @@ class ExchangeState {
     return event.sequence;
   }
 
-  /// Adds the accounts and the login of `source` that `event` names, unless this state has them.
-  void copy_subjects(const ExchangeState& source, const StreamEvent& event);
+  /// Adds the operator, accounts and login of `source` that `request` names, unless this state has
+  /// them.
+  void copy_subjects(const ExchangeState& source, const AdminRequest& request);
 
   [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const {
     return ledgers_.find_ledger(account_id);

@@ -92,7 +92,7 @@ RequestStatus apply_firm_action(Firm& firm, const FirmChange& request) {
       firm.is_killed = true;
       return kOk;
     case FirmAction::kReinstate:
-      firm.is_killed = firm.is_suspended = false;
+      firm.is_killed = firm.is_suspended = firm.is_blocked_by_venue = false;
       return kOk;
     case FirmAction::kConfirmKill:
       break;

@@ -31,6 +31,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kAccountKilled:
       ledger.epoch = event.get_body<EpochChange>().epoch;
       ledger.is_killed = event.type == EventType::kAccountKilled;
+      ledger.is_killed_by_firm = event.get_body<EpochChange>().is_killed_by_firm;
       if (event.get_body<EpochChange>().is_confirmation_due) {
         ledger.is_kill_pending = true;
       }
@@ -85,6 +86,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
+    case EventType::kOperatorChanged:
       break;
   }
 }

@@ -33,7 +33,9 @@ struct AccountLedger {
   MoneyCounter carried_position;
   FirmId firm_id = kDefaultFirm;
   Flag is_kill_pending = false;  // `is_killed` is set, but an engine may still accept its orders.
-  std::array<std::uint8_t, 5> padding{};
+  Flag is_killed_by_firm =
+      false;  // Only its firm's operators have killed it, so they may reinstate it.
+  std::array<std::uint8_t, 4> padding{};
 
   bool operator==(const AccountLedger&) const = default;
 

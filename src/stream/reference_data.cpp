@@ -5,16 +5,23 @@
 #include "wire/event_definitions.h"
 
 namespace kestrel {
+namespace {
+
+PaddedText<16> widen_name(const Username& username) {
+  return *pad_text<PaddedText<16>>(trim_text(username));
+}
+
+}  // namespace
 
 ReferenceKey get_reference_key(const StreamEvent& event) {
   switch (event.type) {
     case EventType::kInstrumentChanged:
       return {event.type, {}, to_underlying(event.get_body<Instrument>().id)};
     case EventType::kCredentialChanged:
-      return {event.type, event.get_body<Credential>().username, 0};
+      return {event.type, widen_name(event.get_body<Credential>().username), 0};
     case EventType::kAccountBound: {
       const auto binding = event.get_body<AccountBinding>();
-      return {event.type, binding.username, binding.user_ref_index};
+      return {event.type, widen_name(binding.username), binding.user_ref_index};
     }
     case EventType::kPositionLimitSet: {
       const auto limit = event.get_body<PositionLimit>();
@@ -36,6 +43,8 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
       return {event.type, {}, to_underlying(event.get_body<TradingScope>().instrument_id)};
     case EventType::kFirmChanged:
       return {event.type, {}, to_underlying(event.get_body<FirmChange>().firm.id)};
+    case EventType::kOperatorChanged:
+      return {event.type, event.get_body<Operator>().name, 0};
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:
@@ -101,6 +110,9 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kInstrumentStatus:
     case EventType::kTradingRulesChanged:
       trading_data_.apply_event(event);
+      break;
+    case EventType::kOperatorChanged:
+      operator_table_.set_operator(event.get_body<Operator>());
       break;
     case EventType::kTradeReport:
     case EventType::kEpochGranted:

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/reference_data.h"
+#include "stream/operator_table.h"
 #include "stream/risk_settings.h"
 #include "stream/trading_data.h"
 #include "wire/stream_event.h"
@@ -16,12 +17,12 @@
 namespace kestrel {
 
 /// What a reference event sets. An event makes every earlier one with the same key redundant.
-using ReferenceKey = std::tuple<EventType, Username, std::uint64_t>;
+using ReferenceKey = std::tuple<EventType, PaddedText<16>, std::uint64_t>;
 
 [[nodiscard]] ReferenceKey get_reference_key(const StreamEvent& event);
 
-/// Instruments, firms, logins and the market state: genesis plus the stream's reference events.
-/// Pointers and references to instruments are valid until the next apply_event.
+/// Instruments, firms, logins, operators and the market state: genesis plus the stream's reference
+/// events. Pointers and references to instruments are valid until the next apply_event.
 class ReferenceData {
  public:
   explicit ReferenceData(const Genesis& genesis);
@@ -46,6 +47,7 @@ class ReferenceData {
   [[nodiscard]] const std::map<Username, Login>& get_logins() const { return logins_; }
   [[nodiscard]] const RiskSettings& get_risk_settings() const { return risk_settings_; }
   [[nodiscard]] const TradingData& get_trading_data() const { return trading_data_; }
+  [[nodiscard]] const OperatorTable& get_operator_table() const { return operator_table_; }
   /// Its `engine_count` is never 0.
   [[nodiscard]] MarketState get_market_state() const { return market_state_; }
 
@@ -60,6 +62,7 @@ class ReferenceData {
   MarketState market_state_;
   TradingData trading_data_;
   RiskSettings risk_settings_;
+  OperatorTable operator_table_;
 };
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <concepts>
 #include <cstdint>
 
+#include "wire/operator.h"
 #include "wire/stream_event.h"
 #include "wire/trading_events.h"
 
@@ -128,6 +129,8 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
     case EventType::kCreditRetained:
       return visitor(
           EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});
+    case EventType::kOperatorChanged:
+      return visitor(EventDefinition<Operator>{{"operator_changed", kReference, kNone, kAdmin}});
   }
   return visitor(EventDefinition<NoBody>{});
 }

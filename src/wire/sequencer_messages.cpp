@@ -74,6 +74,18 @@ const char* describe_status(RequestStatus status) {
       return "an account cannot join or leave a firm that is suspended or killed";
     case RequestStatus::kDefaultFirmLimit:
       return "the default firm cannot have a limit; move its accounts to a named firm";
+    case RequestStatus::kUnknownOperator:
+      return "the operator does not exist";
+    case RequestStatus::kOperatorExists:
+      return "the operator already exists";
+    case RequestStatus::kOperatorRevoked:
+      return "the token is revoked";
+    case RequestStatus::kVenueOnly:
+      return "a firm's operator cannot request this action";
+    case RequestStatus::kFirmLimitRaised:
+      return "a firm's operator cannot raise or disable the firm's limit";
+    case RequestStatus::kBlockedByVenue:
+      return "a firm's operator cannot end a kill or suspension that the venue imposed";
   }
   return "unknown status";
 }

@@ -8,6 +8,7 @@
 
 #include "core/flag.h"
 #include "wire/message_type.h"
+#include "wire/operator.h"
 #include "wire/stream_event.h"
 #include "wire/trading_events.h"
 
@@ -169,8 +170,6 @@ inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
 /// Half the period of a daily job, so that a run counts for the nearer of two days.
 inline constexpr std::chrono::hours kDayStartRepeatWindow{12};
 
-enum class OperatorId : std::uint32_t {};  // 0 is the holder of `admin_token`.
-
 /// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
 /// final for the request's id: a duplicate gets the original status and sequence.
 ///
@@ -179,12 +178,13 @@ enum class OperatorId : std::uint32_t {};  // 0 is the holder of `admin_token`.
 ///
 /// kInstrumentChanged selects by symbol; the sequencer sets `id` and `highest_upper_band`.
 /// kAccountBound appends the account to the login; the sequencer sets `user_ref_index`.
+/// kOperatorChanged selects by name, and revokes the operator or else sets its token.
 /// kMarketChanged with kClosing ends the day, and with kOpen starts the next.
 struct AdminRequest {
   MessageType type = MessageType::kAdminRequest;
   InstrumentChange instrument_change{};
   KeptFields kept_fields;
-  Flag is_new_login = false;    // kCredentialChanged fails if the login exists.
+  Flag is_new_login = false;    // Creates the login or the operator, and fails if it exists.
   Flag is_continued = false;    // The next request belongs to the same batch.
   Flag has_day_number = false;  // kMarketChanged fails unless it ends or starts that day.
   /// By the sender's clock; 0 in the logs of earlier releases. A start of a day is unnamed if it

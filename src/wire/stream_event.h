@@ -44,6 +44,7 @@ enum class EventType : std::uint8_t {
   kNextBalanceSet = 86,
   kFirmChanged = 88,
   kCreditRetained = 89,
+  kOperatorChanged = 90,
 };
 
 struct TradeReport {
@@ -66,7 +67,8 @@ struct EpochChange {
   GatewayId previous_owner = kNoGateway;
   Flag is_confirmation_due = false;  // A kKillConfirmed will follow this kill.
   Flag is_sessionless = false;       // The grant is for a withdrawal, not for a login.
-  std::array<std::uint8_t, 4> padding{};
+  Flag is_killed_by_firm = false;    // The new AccountLedger::is_killed_by_firm.
+  std::array<std::uint8_t, 3> padding{};
 };
 
 struct MarketOpen {

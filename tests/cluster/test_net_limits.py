@@ -52,6 +52,9 @@ def fetch_positions(desk, account_id, *arguments):
 def test_market_maker_turns_over_a_hundred_balances_through_a_pause_and_a_day_roll(cluster, desk):
     desk.run_command("firm create MAKER --limit 1000000")
     desk.run_command("account set-firm 1 MAKER")
+    desk.run_command("firm create RIVAL")
+    officer = desk.create_operator("maker-risk", "risk", "MAKER")
+    rival_officer = desk.create_operator("rival-risk", "risk", "RIVAL")
     desk.apply_action("account set-mode 1 net")
     maker, taker = open_session(cluster), open_session(cluster, 99, gateway_index=1)
 
@@ -77,10 +80,19 @@ def test_market_maker_turns_over_a_hundred_balances_through_a_pause_and_a_day_ro
     assert query_net_quantities(maker) == (0, 0)
     turn_over(10)
 
-    desk.run_command("account set-balance 1 500000")
+    for command in ["account show 1", "account positions 1", "account set-balance 1 0",
+                    "account kill 1"]:
+        rival_officer.expect_refusal("unknown_account", command)
+    for command in ["firm show MAKER", "firm set-limit MAKER 1", "firm kill MAKER"]:
+        rival_officer.expect_refusal("unknown_firm", command)
+    assert rival_officer.export_trades() == []
+    assert len(officer.export_trades()) == 93
+
+    officer.run_command("account set-balance 1 500000")
+    officer.run_command("firm set-limit MAKER 500000")
     wait_for_value(lambda: query_account(maker).balance, BALANCE // 2)
     order_id = maker.spend_remaining_balance(FULL_QUANTITY // 2)
-    desk.apply_action("firm kill MAKER")
+    officer.apply_action("firm kill MAKER")
     maker.expect_report(Canceled, order_id=order_id, reason="S")
     maker.expect_order_reject(RejectReason.ACCOUNT_KILLED)
 

@@ -105,6 +105,7 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
+    case EventType::kOperatorChanged:
       return true;
   }
   return false;  // This build lacks the type.

@@ -115,6 +115,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
+    case EventType::kOperatorChanged:
       break;
   }
 }

@@ -60,7 +60,8 @@ bool ActionAttempt::record_attempt() {
     result_ = tl::unexpected{issue_time_.error()};
   }
   if (result_) {
-    key_ = make_request_key(call_->get_value<std::string>("request_id"));
+    key_ = make_request_key(call_->get_value<std::string>("request_id"),
+                            call_->get_caller().get_firm_text());
     key_.issue_time = issue_time_->time;
     key_.uncertainty_ms = issue_time_->uncertainty_ms;
     if (endpoint_.is_kill_switch()) {

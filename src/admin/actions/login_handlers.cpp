@@ -3,6 +3,7 @@
 #include "admin/actions/request_id.h"
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
+#include "admin/queries/firm_members.h"
 #include "core/password.h"
 
 namespace kestrel::admin {
@@ -125,8 +126,7 @@ ApiResult<Json> bind_accounts(Call& call) {
 
 ApiResult<Json> show_login(Call& call) {
   const auto username = call.get_value<Username>("username");
-  ApiResult<Json> result =
-      make_api_error(kUnknownLogin, "login {} does not exist", trim_text(username));
+  ApiResult<Json> result = make_unknown_login_error(username);
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
     if (const Login* login = data.find_login(username)) {
       result = describe_login(*login);
@@ -140,10 +140,13 @@ ApiResult<Json> show_login(Call& call) {
 
 ApiResult<Json> list_logins(Call& call) {
   const auto account_id = call.find_value<AccountId>("account_id");
+  const auto members = FirmMembers::fetch(call);
+  KESTREL_RETURN_IF_ERROR(members);
   Json logins = Json::array();
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
     for (const auto& [username, login] : data.get_logins()) {
-      if (!account_id || std::ranges::count(login.account_ids, *account_id) != 0) {
+      if ((!account_id || std::ranges::count(login.account_ids, *account_id) != 0) &&
+          (!*members || (*members)->has_login(login))) {
         logins.push_back(describe_login(login));
       }
     }

@@ -51,13 +51,15 @@ bool has_random_form(std::string request_id) {
   return std::regex_search(request_id, kPattern);
 }
 
-RequestKey make_request_key(std::string_view request_id) {
+RequestKey make_request_key(std::string_view request_id, std::string_view firm_name) {
+  // No request id has this separator, which is not UTF-8.
+  const std::string text =
+      fmt::format("{}{}{}", firm_name, firm_name.empty() ? "" : "\xff", request_id);
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
-  crypto_generichash(hash.data(), hash.size(),
-                     reinterpret_cast<const unsigned char*>(request_id.data()), request_id.size(),
-                     nullptr, 0);
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
   const Date date = parse_date(request_id);
-  return {RequestId{XXH3_64bits(request_id.data(), request_id.size())},
+  return {RequestId{XXH3_64bits(text.data(), text.size())},
           load_value<std::uint64_t>(to_bytes(hash)),
           date,
           to_underlying(date) + kRequestLifetimeDays >= to_underlying(get_date(read_clocks().wall)),

@@ -35,7 +35,9 @@ struct RequestKey {
 /// as a generated id and a UUID do. A name, a counter or a time does not.
 [[nodiscard]] bool has_random_form(std::string request_id);
 
-/// Each call gives another `attempt_id`.
-[[nodiscard]] RequestKey make_request_key(std::string_view request_id);
+/// Each call gives another `attempt_id`. The ids of a firm's operators have their own namespace,
+/// so that a conflict reveals no other firm's id.
+[[nodiscard]] RequestKey make_request_key(std::string_view request_id,
+                                          std::string_view firm_name = {});
 
 }  // namespace kestrel::admin

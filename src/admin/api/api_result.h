@@ -14,6 +14,10 @@ struct ErrorKind {
 };
 
 inline constexpr ErrorKind kInvalidArgument{400, "invalid_argument"};
+/// It has no code, because it is not the outcome of a request id.
+inline constexpr ErrorKind kUnauthorized{401, nullptr};
+inline constexpr ErrorKind kForbidden{403, "forbidden"};
+inline constexpr ErrorKind kUnknownOperator{404, "unknown_operator"};
 inline constexpr ErrorKind kUnknownAccount{404, "unknown_account"};
 inline constexpr ErrorKind kUnknownInstrument{404, "unknown_instrument"};
 inline constexpr ErrorKind kUnknownLogin{404, "unknown_login"};

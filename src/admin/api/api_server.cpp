@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "admin/access/access_control.h"
 #include "admin/actions/action_attempt.h"
 #include "admin/actions/request_id.h"
 #include "admin/api/call.h"
@@ -82,9 +83,11 @@ Json make_audit_record(const Endpoint& endpoint, const ReceivedRequest& request,
           {"node", format_node_name(node_id)},
           {"address", request.remote_address},
           {"operator", nullptr},
+          {"authenticated", false},
+          {"operator_firm", nullptr},
           {"request_id", nullptr},
           {"request_key", nullptr},
-          {"action", endpoint.group_name + " " + endpoint.name},
+          {"action", endpoint.get_command()},
           {"account_id", nullptr},
           {"outcome", "unknown"},
           {"sequence", nullptr},
@@ -92,7 +95,7 @@ Json make_audit_record(const Endpoint& endpoint, const ReceivedRequest& request,
           {"error", nullptr}};
 }
 
-void add_arguments(Json& record, const Json& values) {
+void add_arguments(Json& record, const Json& values, const Caller& caller) {
   for (const auto& [name, value] : values.items()) {
     const std::string text = value.is_string() ? value.get<std::string>() : format_json(value);
     if (name == "operator" || name == "request_id") {
@@ -103,8 +106,14 @@ void add_arguments(Json& record, const Json& values) {
       record["arguments"][name] = value;
     }
   }
+  if (caller.is_named()) {
+    record["operator"] = trim_text(caller.name);
+    record["authenticated"] = true;
+    record["operator_firm"] = caller.has_firm() ? Json(caller.get_firm_text()) : Json();
+  }
   if (const Json& request_id = record["request_id"]; request_id.is_string()) {
-    record["request_key"] = format_request_key(make_request_key(request_id.get<std::string>()).id);
+    record["request_key"] = format_request_key(
+        make_request_key(request_id.get<std::string>(), caller.get_firm_text()).id);
   }
   remove_secret_request_id(record);
 }
@@ -129,7 +138,11 @@ HttpResponse make_response(TradePage page) {
 
 HttpResponse make_response(const ApiError& error) {
   static_assert(kDeferred.http_status == HttpResponse::kDeferredStatus);
-  HttpResponse response = make_response(Json{{"error", error.message}, {"code", error.kind.code}});
+  Json body{{"error", error.message}};
+  if (error.kind.code != nullptr) {
+    body["code"] = error.kind.code;
+  }
+  HttpResponse response = make_response(body);
   response.status = error.kind.http_status;
   return response;
 }
@@ -166,43 +179,67 @@ void ApiServer::add_routes(HttpRouter& router) {
 }
 
 HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
-  if (endpoint.kind == EndpointKind::kQuery) {
-    return {.handler = std::bind_front(&ApiServer::serve_query, this, std::cref(endpoint)),
-            .pool = &kQueryPool,
-            .on_unauthorized =
-                std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint))};
+  const bool is_query = endpoint.kind == EndpointKind::kQuery;
+  HttpRoute route{
+      .handler = std::bind_front(is_query ? &ApiServer::serve_query : &ApiServer::serve_action,
+                                 this, std::cref(endpoint)),
+      .pool = &kQueryPool,
+      .on_unauthorized =
+          std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint)),
+      .accepts_token =
+          std::bind_front(is_issued_token, std::cref(cluster_.get_initial_deployment()))};
+  if (!is_query) {
+    route.pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool;
+    route.max_body_bytes =
+        endpoint.kind == EndpointKind::kUpload ? kMaxUploadBytes : kMaxJsonBodyBytes;
   }
-  return {.handler = std::bind_front(&ApiServer::serve_action, this, std::cref(endpoint)),
-          .pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool,
-          .max_body_bytes =
-              endpoint.kind == EndpointKind::kUpload ? kMaxUploadBytes : kMaxJsonBodyBytes,
-          .on_unauthorized =
-              std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint))};
+  return route;
 }
 
-ApiResult<Call> ApiServer::make_call(const Endpoint& endpoint, const ApiResult<Json>& values,
+ApiResult<Caller> ApiServer::authenticate_request(const Endpoint& endpoint,
+                                                  const ReceivedRequest& request) {
+  auto caller = authenticate_caller(endpoint, request, cluster_);
+  if (!caller && caller.error().kind.http_status == kUnauthorized.http_status) {
+    record_unauthorized_action(endpoint, request);
+  }
+  return caller;
+}
+
+ApiResult<Call> ApiServer::make_call(const Endpoint& endpoint, const Caller& caller,
+                                     const ApiResult<Json>& values,
                                      const ReceivedRequest& request) {
+  KESTREL_RETURN_IF_ERROR(check_permission(endpoint, caller));
   KESTREL_RETURN_IF_ERROR(values);
   auto arguments = Arguments::parse(endpoint.parameters, *values);
   KESTREL_RETURN_IF_ERROR(arguments);
-  return Call{std::move(*arguments), request, cluster_, audit_};
+  Call call{std::move(*arguments), caller, request, cluster_, audit_};
+  if (endpoint.kind == EndpointKind::kQuery) {
+    KESTREL_RETURN_IF_ERROR(restrict_query_to_firm(endpoint, call));
+  }
+  return call;
 }
 
 HttpResponse ApiServer::serve_query(const Endpoint& endpoint, const ReceivedRequest& request) {
-  auto call = make_call(endpoint, read_query_values(request), request);
+  auto call = authenticate_request(endpoint, request).and_then([&](const Caller& caller) {
+    return make_call(endpoint, caller, read_query_values(request), request);
+  });
   const auto serve_with = [&](auto handler) { return make_response(call.and_then(handler)); };
   return std::visit(serve_with, endpoint.handler);
 }
 
 HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedRequest& request) {
+  const auto caller = authenticate_request(endpoint, request);
+  if (!caller) {
+    return make_response(caller.error());
+  }
   const auto values = read_action_values(endpoint, request);
   Json record = make_audit_record(endpoint, request, node_id_);
-  add_arguments(record, values.value_or(Json::object()));
+  add_arguments(record, values.value_or(Json::object()), *caller);
   if (endpoint.kind == EndpointKind::kUpload) {
     record["arguments"]["sha256"] = compute_sha256(request.body);
   }
   const auto attempt = std::make_shared<ActionAttempt>(
-      endpoint, request, make_call(endpoint, values, request), audit_, std::move(record));
+      endpoint, request, make_call(endpoint, *caller, values, request), audit_, std::move(record));
   return {.status = HttpResponse::kDeferredStatus,
           .resume = [attempt] { return make_response(attempt->poll_result()); }};
 }
@@ -212,9 +249,9 @@ HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedReq
 void ApiServer::record_unauthorized_action(const Endpoint& endpoint,
                                            const ReceivedRequest& request) {
   const std::int64_t second = read_clocks().monotonic.time_since_epoch() / 1s;
-  std::int64_t& last_second =
+  std::atomic<std::int64_t>& last_second =
       endpoint.kind == EndpointKind::kQuery ? unauthorized_query_second_ : unauthorized_second_;
-  if (std::exchange(last_second, second) != second && audit_.check_local_disk()) {
+  if (last_second.exchange(second) != second && audit_.check_local_disk()) {
     Json record = make_audit_record(endpoint, request, node_id_);
     record["outcome"] = "unauthorized";
     audit_.append_record(audit_.get_store().allocate_number(), std::move(record));

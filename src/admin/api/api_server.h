@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "admin/api/call.h"
@@ -9,7 +10,7 @@
 
 namespace kestrel::admin {
 
-/// Serves each Endpoint over HTTP: argument validation and the audit record.
+/// Serves each Endpoint over HTTP: access control, argument validation and the audit record.
 class ApiServer {
  public:
   ApiServer(ClusterAccess& cluster, AuditMirror& audit, NodeId node_id)
@@ -22,14 +23,15 @@ class ApiServer {
   HttpResponse serve_query(const Endpoint& endpoint, const ReceivedRequest& request);
   HttpResponse serve_action(const Endpoint& endpoint, const ReceivedRequest& request);
   void record_unauthorized_action(const Endpoint& endpoint, const ReceivedRequest& request);
-  ApiResult<Call> make_call(const Endpoint& endpoint, const ApiResult<Json>& values,
-                            const ReceivedRequest& request);
+  ApiResult<Caller> authenticate_request(const Endpoint& endpoint, const ReceivedRequest& request);
+  ApiResult<Call> make_call(const Endpoint& endpoint, const Caller& caller,
+                            const ApiResult<Json>& values, const ReceivedRequest& request);
 
   ClusterAccess& cluster_;
   AuditMirror& audit_;
   NodeId node_id_;
-  std::int64_t unauthorized_second_ = 0;  // Monotonic time of the last such record.
-  std::int64_t unauthorized_query_second_ = 0;
+  std::atomic<std::int64_t> unauthorized_second_ = 0;  // Monotonic time of the last such record.
+  std::atomic<std::int64_t> unauthorized_query_second_ = 0;
 };
 
 }  // namespace kestrel::admin

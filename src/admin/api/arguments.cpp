@@ -78,7 +78,7 @@ struct ValueReader {
                            [](unsigned char byte) { return std::toupper(byte); });
     return {};
   }
-  Result<> operator()(FirmName& result) const {
+  Result<> operator()(FirmName& result) const {  // Also for an OperatorName.
     const auto name = pad_text<FirmName>(text);
     const auto is_valid = [](unsigned char byte) {
       return std::isalnum(byte) || byte == '-' || byte == '_' || byte == '.';

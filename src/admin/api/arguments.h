@@ -16,7 +16,7 @@ using AccountIds = std::vector<AccountId>;
 
 using ArgumentValue =
     std::variant<std::string, bool, std::uint32_t, Sequence, AccountId, AccountIds, Money, Price,
-                 Symbol, Username, FirmName, ChoiceIndex>;
+                 Symbol, Username, FirmName, OperatorName, ChoiceIndex>;
 
 struct Parameter {
   std::string name;
@@ -46,6 +46,8 @@ class Arguments {
   [[nodiscard]] const Value& get_value(const std::string& name) const {
     return std::get<Value>(values_.at(name));
   }
+
+  void set_value(const std::string& name, ArgumentValue value) { values_[name] = std::move(value); }
 
  private:
   std::map<std::string, ArgumentValue> values_;

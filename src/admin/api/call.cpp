@@ -20,6 +20,15 @@ ErrorKind get_error_kind(RequestStatus status) {
       return {kConflict, "firm_mismatch"};
     case RequestStatus::kFirmBlocked:
       return {kConflict, "firm_blocked"};
+    case RequestStatus::kUnknownOperator:
+      return kUnknownOperator;
+    case RequestStatus::kOperatorRevoked:
+      return kUnauthorized;
+    case RequestStatus::kVenueOnly:
+    case RequestStatus::kFirmLimitRaised:
+    case RequestStatus::kBlockedByVenue:
+      return kForbidden;
+    case RequestStatus::kOperatorExists:
     case RequestStatus::kFirmExists:
     case RequestStatus::kAccountExists:
     case RequestStatus::kInstrumentExists:
@@ -77,6 +86,9 @@ ApiResult<Json> Call::submit_batch(std::vector<AdminRequest> batch,
         kInvalidArgument, "{}: the limit is {} changes in one import; split the file",
         format_subject(kMaxAdminBatchSize, batch[kMaxAdminBatchSize]), kMaxAdminBatchSize);
   }
+  for (AdminRequest& request : batch) {
+    request.operator_id = caller_.id;
+  }
   submission_.batch = std::move(batch);
   submission_.format_subject = std::move(format_subject);
   return Json{{"request_id", get_value<std::string>("request_id")},
@@ -107,6 +119,20 @@ ApiResult<Sequence> Call::visit_reference_data(
     const std::function<void(const ReferenceData&)>& visit) {
   return begin_read().and_then(
       [&](Sequence sequence) { return cluster_.visit_reference_data(*reader_, sequence, visit); });
+}
+
+ApiResult<FirmId> Call::resolve_firm() {
+  const auto name = find_value<FirmName>("firm");
+  if (!name) {
+    return kAllFirms;
+  }
+  ApiResult<FirmId> result = make_unknown_firm_error(*name);
+  KESTREL_RETURN_IF_ERROR(visit_reference_data([&](const ReferenceData& data) {
+    if (const Firm* firm = data.get_risk_settings().find_firm(*name)) {
+      result = firm->id;
+    }
+  }));
+  return result;
 }
 
 }  // namespace kestrel::admin

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "admin/access/caller.h"
 #include "admin/api/arguments.h"
+#include "admin/api/subject_errors.h"
 #include "admin/cluster_access.h"
 #include "io/http_message.h"
 
@@ -27,10 +29,15 @@ struct Submission {
 /// One API request, as its handler sees it.
 class Call : public Arguments {
  public:
-  Call(Arguments arguments, const ReceivedRequest& request, ClusterAccess& cluster,
-       AuditMirror& audit)
-      : Arguments{std::move(arguments)}, request_{request}, cluster_{cluster}, audit_{audit} {}
+  Call(Arguments arguments, const Caller& caller, const ReceivedRequest& request,
+       ClusterAccess& cluster, AuditMirror& audit)
+      : Arguments{std::move(arguments)},
+        caller_{caller},
+        request_{request},
+        cluster_{cluster},
+        audit_{audit} {}
 
+  [[nodiscard]] const Caller& get_caller() const { return caller_; }
   [[nodiscard]] AccountId get_account_id() const { return get_value<AccountId>("account_id"); }
   [[nodiscard]] std::string_view get_body() const { return request_.body; }
   [[nodiscard]] ClusterAccess& get_cluster() const { return cluster_; }
@@ -76,6 +83,8 @@ class Call : public Arguments {
   [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger();
   [[nodiscard]] ApiResult<Sequence> visit_reference_data(
       const std::function<void(const ReferenceData&)>& visit);
+  /// Returns the id of the argument "firm", or kAllFirms without one.
+  [[nodiscard]] ApiResult<FirmId> resolve_firm();
 
   /// Sets `field` if the argument `name` is present, and otherwise marks it as kept.
   template <typename Value, typename Field>
@@ -89,6 +98,7 @@ class Call : public Arguments {
   }
 
  private:
+  Caller caller_;
   const ReceivedRequest& request_;
   ClusterAccess& cluster_;
   AuditMirror& audit_;

@@ -1,5 +1,6 @@
 #include "admin/api/endpoints.h"
 
+#include "admin/access/operator_endpoints.h"
 #include "admin/api/handlers.h"
 #include "admin/api/trading_endpoints.h"
 #include "admin/queries/trade_formatter.h"
@@ -155,7 +156,7 @@ std::vector<Endpoint> make_account_endpoints() {
        kQuery,
        kViewFirm,
        list_top_accounts,
-       {limit}},
+       {limit, {"firm", FirmName{}, "Only this firm's accounts"}}},
   };
 }
 
@@ -202,7 +203,12 @@ std::vector<Endpoint> make_firm_endpoints() {
        {name}},
       {"reinstate", "End its suspension and kill", kSetting, kControlFirm, reinstate_firm, {name}},
       {"show", "Show a firm's state, credit and use", kQuery, kViewFirm, show_firm, {name}},
-      {"list", "List firms", kQuery, kViewFirm, list_firms},
+      {"list",
+       "List firms",
+       kQuery,
+       kViewFirm,
+       list_firms,
+       {{"firm", FirmName{}, "Only this firm"}}},
   };
 }
 
@@ -242,7 +248,8 @@ std::vector<Endpoint> make_login_endpoints() {
        kQuery,
        kViewFirm,
        list_logins,
-       {{"account_id", AccountId{}, "Only logins that have this account"}}},
+       {{"account_id", AccountId{}, "Only logins that have this account"},
+        {"firm", FirmName{}, "Only this firm's logins"}}},
   };
 }
 
@@ -330,6 +337,7 @@ Endpoint make_export_endpoint() {
           {{"after", Sequence{}, "Only sequences above this one"},
            {"through", Sequence{}, "Only sequences up to this one"},
            {"account_id", AccountId{}, "Only this account's reports"},
+           {"firm", FirmName{}, "Only the reports of this firm's accounts"},
            {"format", ChoiceIndex{}, "csv (default) or jsonl", !kRequired, kTradeFormatNames},
            {"position", std::string{}, "Fail unless the stream contains this Kestrel-Position"},
            make_flag("follow", "Wait for new trades")}};
@@ -343,6 +351,7 @@ Endpoint make_audit_endpoint() {
           list_audit_records,
           {{"limit", std::uint32_t{}, "Maximum row count (default 100)"},
            {"account_id", AccountId{}, "Only actions with this account_id"},
+           {"firm", FirmName{}, "Only actions of this firm's operators"},
            {"request_id", std::string{}, "Only attempts of this request"}}};
 }
 
@@ -369,7 +378,8 @@ void add_common_parameters(Endpoint& endpoint) {
   if (endpoint.kind != kQuery) {
     parameters.push_back(
         {"request_id", std::string{}, "Idempotency key: a repeated request applies once"});
-    parameters.push_back({"operator", std::string{}, "Name for the audit record"});
+    parameters.push_back(
+        {"operator", std::string{}, "Name for the audit record, with admin_token"});
     parameters.push_back({"reason", std::string{}, "Comment for the audit record"});
   }
   if (endpoint.kind == kSetting) {
@@ -384,6 +394,7 @@ std::vector<EndpointGroup> make_endpoint_groups() {
        make_account_endpoints()},
       {"firm", "Manage firms, their credit and their kill switch", make_firm_endpoints()},
       {"login", "Manage client credentials", make_login_endpoints()},
+      {"operator", "Manage the users of these commands", make_operator_endpoints()},
       {"instrument", "Manage instruments",
        add_trading_endpoints(make_instrument_endpoints(), /*is_market=*/false)},
       {"market", "Halt the market, run auctions, and show prices and feeds",

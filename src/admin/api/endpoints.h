@@ -44,6 +44,7 @@ struct Endpoint {
   std::vector<Parameter> parameters;
   std::string group_name;
 
+  [[nodiscard]] std::string get_command() const { return group_name + " " + name; }
   [[nodiscard]] std::string get_path() const {
     return fmt::format("/api/v1/{}/{}", group_name, name);
   }

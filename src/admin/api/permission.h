@@ -2,10 +2,9 @@
 
 #include <cstdint>
 
-namespace kestrel::admin {
+#include "wire/operator.h"
 
-/// Each role includes those before it.
-enum class OperatorRole : std::uint8_t { kViewer, kRisk, kAdmin };
+namespace kestrel::admin {
 
 /// What a route's data belongs to.
 enum class DataScope : std::uint8_t {

@@ -91,7 +91,8 @@ bool add_stored_outcome(Json& record, const CompletedRequest& outcome) {
 }
 
 void remove_secret_request_id(Json& record) {
-  if (record["action"] == "login create" || record["action"] == "login reset-password") {
+  if (record["action"] == "login create" || record["action"] == "login reset-password" ||
+      record["action"] == "operator create" || record["action"] == "operator reset-token") {
     record["request_id"] = nullptr;
   }
 }

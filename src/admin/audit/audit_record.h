@@ -35,7 +35,8 @@ void add_outcome(Json& record, const ApiResult<Json>& result);
 /// it is that of a different request with the same id.
 [[nodiscard]] bool add_stored_outcome(Json& record, const CompletedRequest& outcome);
 
-/// A repeat of an action that sets a password returns it, so only its "request_key" is recorded.
+/// A repeat of an action that sets a password or a token returns it, so only its "request_key" is
+/// recorded.
 void remove_secret_request_id(Json& record);
 
 }  // namespace kestrel::admin

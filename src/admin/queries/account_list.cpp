@@ -63,7 +63,7 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
 }  // namespace
 
 ApiResult<Json> list_accounts(Call& call) {
-  const auto copy = fetch_all_ledgers(call);
+  const auto copy = fetch_firm_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
   const auto firms = fetch_firms(call, *copy);
   KESTREL_RETURN_IF_ERROR(firms);
@@ -71,14 +71,8 @@ ApiResult<Json> list_accounts(Call& call) {
   const auto after = call.find_value<AccountId>("after");
   const auto is_killed = call.find_value<bool>("killed");
   const auto is_kill_pending = call.find_value<bool>("kill_pending");
-  const auto firm_name = call.find_value<FirmName>("firm");
-  const auto firm = std::ranges::find(*firms, firm_name.value_or(FirmName{}), &Firm::name);
-  if (firm_name && firm == firms->end()) {
-    return make_api_error(kUnknownFirm, "firm {} does not exist", trim_text(*firm_name));
-  }
   std::erase_if(rows, [&](const AccountUsage& row) {
-    return (firm_name && row.ledger->firm_id != firm->id) ||
-           (after && row.ledger->account_id <= *after) ||
+    return (after && row.ledger->account_id <= *after) ||
            (is_killed && row.ledger->is_kill_confirmed() != *is_killed) ||
            (is_kill_pending && row.ledger->is_kill_pending != *is_kill_pending);
   });
@@ -89,7 +83,7 @@ ApiResult<Json> list_accounts(Call& call) {
 }
 
 ApiResult<Json> list_top_accounts(Call& call) {
-  const auto copy = fetch_all_ledgers(call);
+  const auto copy = fetch_firm_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
   const auto firms = fetch_firms(call, *copy);
   KESTREL_RETURN_IF_ERROR(firms);

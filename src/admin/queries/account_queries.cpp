@@ -85,6 +85,22 @@ Json describe_history_row(const StreamEvent& event, const ReferenceData& data) {
   return {{"sequence", event.sequence}, {"type", fields["type"]}, {"details", std::move(details)}};
 }
 
+/// Removes what names an account's previous firm and its accounts. `rows` are newest first.
+void remove_previous_firms(Json& rows, std::string_view firm_name) {
+  bool has_moved = false;
+  for (Json& row : rows) {
+    Json& details = row["details"];
+    if (details.contains("firm") && details["firm"] != firm_name) {
+      details.erase("firm");
+    }
+    if (has_moved) {
+      details.erase("to_account_id");
+      details.erase("username");
+    }
+    has_moved = has_moved || row["type"] == "firm_assigned";
+  }
+}
+
 }  // namespace
 
 ApiResult<Json> show_account(Call& call) {
@@ -220,6 +236,9 @@ ApiResult<Json> list_account_events(Call& call) {
   };
   KESTREL_RETURN_IF_ERROR(
       call.get_cluster().visit_reference_data(call.get_reader(), last_sequence, add_rows));
+  if (call.get_caller().has_firm()) {
+    remove_previous_firms(rows, call.get_caller().get_firm_text());
+  }
   return Json{{"account_id", call.get_account_id()},
               {"trimmed", history->is_trimmed},
               {"events", std::move(rows)}};

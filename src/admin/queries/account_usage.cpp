@@ -75,6 +75,17 @@ void confirm_total(Call& call, AccountUsage& account) {
 
 }  // namespace
 
+ApiResult<LedgerCopy> fetch_firm_ledgers(Call& call) {
+  const auto firm_id = call.resolve_firm();
+  KESTREL_RETURN_IF_ERROR(firm_id);
+  auto copy = fetch_all_ledgers(call);
+  if (copy && *firm_id != kAllFirms) {
+    std::erase_if(copy->ledgers,
+                  [&](const AccountLedger& ledger) { return ledger.firm_id != *firm_id; });
+  }
+  return copy;
+}
+
 ApiResult<LedgerCopy> fetch_all_ledgers(Call& call) {
   return call.begin_read().and_then(
       [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });

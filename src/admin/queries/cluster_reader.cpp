@@ -1,5 +1,6 @@
 #include "admin/queries/cluster_reader.h"
 
+#include "admin/api/subject_errors.h"
 #include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
@@ -149,7 +150,7 @@ ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequ
   KESTREL_RETURN_IF_ERROR(
       run_exchange(kAccountServiceName, poll, MessageKind::kSnapshotReply, on_reply));
   if (snapshot.ledger.epoch == Epoch{}) {
-    return make_api_error(kUnknownAccount, "account {} does not exist", account_id);
+    return make_unknown_account_error(account_id);
   }
   return snapshot;
 }

@@ -65,6 +65,9 @@ ApiResult<std::vector<FirmTotals>> fetch_firm_totals(Call& call, std::optional<F
     entry.warning_count += entry.firm.is_near_limit(account.get_use(), account.balance) ? 1 : 0;
   }
   std::erase_if(totals, is_excluded);
+  if (name && totals.empty()) {
+    return make_unknown_firm_error(*name);
+  }
   return totals;
 }
 
@@ -74,14 +77,11 @@ ApiResult<Json> show_firm(Call& call) {
   const auto name = call.get_value<FirmName>("name");
   const auto totals = fetch_firm_totals(call, name);
   KESTREL_RETURN_IF_ERROR(totals);
-  if (totals->empty()) {
-    return make_api_error(kUnknownFirm, "firm {} does not exist", trim_text(name));
-  }
   return describe_totals(totals->front());
 }
 
 ApiResult<Json> list_firms(Call& call) {
-  const auto totals = fetch_firm_totals(call, std::nullopt);
+  const auto totals = fetch_firm_totals(call, call.find_value<FirmName>("firm"));
   KESTREL_RETURN_IF_ERROR(totals);
   Json firms = Json::array();
   std::ranges::transform(*totals, std::back_inserter(firms), describe_totals);

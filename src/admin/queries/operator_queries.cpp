@@ -40,11 +40,18 @@ ApiResult<Json> list_audit_records(Call& call) {
                           limit, kMaxRecordCount);
   }
   Json filter = Json::object();
-  if (const auto request_id = call.find_value<std::string>("request_id")) {
-    filter["request_key"] = format_request_key(make_request_key(*request_id).id);
+  const auto firm_name = call.find_value<FirmName>("firm");
+  const std::string_view firm_text = firm_name ? trim_text(*firm_name) : "";
+  const auto request_id = call.find_value<std::string>("request_id");
+  if (request_id) {
+    filter["request_key"] = format_request_key(make_request_key(*request_id, firm_text).id);
   }
   if (const auto account_id = call.find_value<AccountId>("account_id")) {
     filter["account_id"] = *account_id;
+  }
+  if (firm_name) {
+    KESTREL_RETURN_IF_ERROR(call.resolve_firm());
+    filter["operator_firm"] = firm_text;
   }
   const std::vector<std::string> unreachable_names = call.get_audit().copy_from_peers();
   call.get_audit().copy_from_sequencers();
@@ -52,6 +59,11 @@ ApiResult<Json> list_audit_records(Call& call) {
   auto records = call.get_audit().get_store().read_records(filter, limit + 1);
   if (!records) {
     call.get_audit().repair_files();
+    records = call.get_audit().get_store().read_records(filter, limit + 1);
+  }
+  if (records && records->empty() && request_id && !firm_name) {
+    filter.erase("request_key");  // That of a firm's operator depends on the firm.
+    filter["request_id"] = *request_id;
     records = call.get_audit().get_store().read_records(filter, limit + 1);
   }
   if (!records) {

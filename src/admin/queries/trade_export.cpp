@@ -56,6 +56,21 @@ ApiResult<SequenceRange> find_generation_rest(const Genesis& genesis, Sequence a
   return SequenceRange{after, kMaxSequence};
 }
 
+/// Fails for an unknown "firm", and for an "account_id" of another firm.
+ApiResult<> check_firm_argument(Call& call) {
+  const auto firm_id = call.resolve_firm();
+  KESTREL_RETURN_IF_ERROR(firm_id);
+  if (*firm_id == kAllFirms || !call.find_value<AccountId>("account_id")) {
+    return {};
+  }
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  return snapshot->ledger.firm_id == *firm_id
+             ? ApiResult<>{}
+             : make_api_error(kInvalidArgument, "account {} does not belong to firm {}",
+                              call.get_account_id(), trim_text(call.get_value<FirmName>("firm")));
+}
+
 ApiResult<StreamPosition> parse_position(std::string_view text) {
   const std::size_t separator = std::min(text.find('-'), text.size());
   const auto sequence = parse_unsigned(text.substr(0, separator));
@@ -67,13 +82,31 @@ ApiResult<StreamPosition> parse_position(std::string_view text) {
   return StreamPosition{HistoryId{*history_id}, Sequence{*sequence}};
 }
 
+/// Visits the events of the accounts that the argument "firm" has now.
+ApiResult<> visit_firm_events(Call& call, SequenceRange range,
+                              const std::function<void(EventSpan)>& visit_events) {
+  std::vector<StreamEvent> events;
+  KESTREL_RETURN_IF_ERROR(call.get_reader().visit_range(
+      range, [&](EventSpan part) { events.insert(events.end(), part.begin(), part.end()); }));
+  const auto members = call.get_cluster().get_firm_member_cache().fetch_for_page(
+      call, range, events, /*is_first_page=*/!call.find_value<std::string>("position"));
+  KESTREL_RETURN_IF_ERROR(members);
+  std::erase_if(
+      events, [&](const StreamEvent& event) { return !(*members)->has_account(event.account_id); });
+  visit_events(events);
+  return {};
+}
+
 /// Visits a prefix of `range`, and returns its last sequence.
 ApiResult<Sequence> visit_page(Call& call, SequenceRange range,
                                const std::function<void(EventSpan)>& visit_events) {
   const auto account_id = call.find_value<AccountId>("account_id");
   if (!account_id) {
     range.last = std::min(range.last, range.after + kPageSequenceCount);
-    return call.get_reader().visit_range(range, visit_events).map([&] { return range.last; });
+    const auto result = call.find_value<FirmName>("firm")
+                            ? visit_firm_events(call, range, visit_events)
+                            : call.get_reader().visit_range(range, visit_events);
+    return result.map([&] { return range.last; });
   }
   for (std::size_t count = 0; count < kMaxAccountQueryCount && !range.is_empty(); ++count) {
     const auto page =
@@ -115,6 +148,7 @@ ApiResult<TradePage> read_page(Call& call, SequenceRange range, Sequence newest_
 }  // namespace
 
 ApiResult<TradePage> export_trades(Call& call) {
+  KESTREL_RETURN_IF_ERROR(check_firm_argument(call));
   const Genesis& genesis = call.get_cluster().get_genesis();
   const auto rest = find_generation_rest(
       genesis, call.find_value<Sequence>("after").value_or(get_oldest_sequence(genesis)));

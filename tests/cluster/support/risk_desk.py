@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import os
 import subprocess
 
 from .cluster import KESTREL, run_kestrel
@@ -12,16 +13,26 @@ from .waiting import TIMEOUT_SECONDS, wait_until
 class RiskDesk:
     """`command` is a string of space-separated arguments; `arguments` follow it unsplit."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, token=None):
+        """Without `token`, commands use the cluster's admin token."""
         self._cluster = cluster
+        self.token = token
+        self._environment = token and os.environ | {"KESTREL_ADMIN_TOKEN": token,
+                                                    "KESTREL_CONFIG": str(cluster.directory)}
+
+    def create_operator(self, name, role, firm=None):
+        """Return a RiskDesk with the new operator's token."""
+        options = ["--firm", firm] if firm else []
+        return RiskDesk(self._cluster,
+                        self.fetch_json("operator create", name, "--role", role, *options)["token"])
 
     def run_command(self, command, *arguments, expected_exit_code=0):
         return run_kestrel(*self._make_arguments(command, arguments),
-                           expected_exit_code=expected_exit_code)
+                           expected_exit_code=expected_exit_code, env=self._environment)
 
     def start_command(self, command, *arguments):
         return subprocess.Popen([KESTREL, *self._make_arguments(command, arguments)],
-                                stdout=subprocess.PIPE, text=True)
+                                stdout=subprocess.PIPE, text=True, env=self._environment)
 
     def fetch_json(self, command, *arguments):
         return json.loads(self.run_command(command, *arguments, "--json").stdout)
@@ -69,5 +80,5 @@ class RiskDesk:
 
     def _make_arguments(self, command, arguments):
         timeout = [] if "--timeout" in command else [f"--timeout={TIMEOUT_SECONDS}"]
-        return [*command.split(), *map(str, arguments), f"--config={self._cluster.directory}",
-                *timeout]
+        config = [] if self.token else [f"--config={self._cluster.directory}"]
+        return [*command.split(), *map(str, arguments), *config, *timeout]

@@ -24,7 +24,7 @@ class TestServer {
  public:
   explicit TestServer(HttpRoute route = {}, int health_status = 200) {
     HttpRouter& router = server_.get_router();
-    router.token = "secret";
+    router.tokens = {"secret"};
     const auto echo_body = [](const ReceivedRequest& request) {
       return HttpResponse{200, request.body};
     };

@@ -872,14 +872,64 @@ TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
   EXPECT_EQ(events_.back().type, EventType::kMarketChanged);
 }
 
-TEST_F(SequencerTest, RetryByAnotherOperatorIsADuplicate) {
+class OperatorTest : public SequencerTest {
+ protected:
+  OperatorId create_operator(std::string_view name, FirmId firm_id = kAllFirms) {
+    const Operator entry{.name = {*pad_text<PaddedText<16>>(name)}, .firm_id = firm_id};
+    send_message(kAdmin,
+                 AdminRequest{.is_new_login = true,
+                              .request_id = RequestId{++last_request_id_},
+                              .event = make_event(EventType::kOperatorChanged, kNoAccount, entry)});
+    return events_.back().get_body<Operator>().id;
+  }
+
+  RequestStatus submit_event(OperatorId operator_id, const StreamEvent& event) {
+    send_message(kAdmin, AdminRequest{.request_id = RequestId{++last_request_id_},
+                                      .operator_id = operator_id,
+                                      .event = event});
+    confirm_all_commands();
+    return take_reply().status;
+  }
+
+  const StreamEvent deposit_ =
+      make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{1}});
+  std::uint64_t last_request_id_ = 100;
+};
+
+TEST_F(OperatorTest, DelayedRequestOfARevokedTokenIsRefusedAndLeavesItsIdFree) {
+  const OperatorId revoked_id = create_operator("anna");
+  auto revocation = events_.back().get_body<Operator>();
+  revocation.is_revoked = true;
+  ASSERT_EQ(submit_event({}, make_event(EventType::kOperatorChanged, kNoAccount, revocation)),
+            RequestStatus::kOk);
+  const OperatorId successor_id = create_operator("anna");
+  EXPECT_EQ(submit_event(revoked_id, deposit_), RequestStatus::kOperatorRevoked);
+  --last_request_id_;
+  EXPECT_EQ(submit_event(successor_id, deposit_), RequestStatus::kOk);
+  EXPECT_EQ(get_ledger().balance, Money{1'001});
+}
+
+TEST_F(OperatorTest, FirmsOperatorLosesAnAccountThatLeavesAndNeverHasTheMarket) {
+  const OperatorId operator_id = create_operator("anna", kDefaultFirm);
+  EXPECT_EQ(submit_event(operator_id, deposit_), RequestStatus::kOk);
+  const FirmName name = *pad_text<FirmName>("OTHER");
+  submit_event({}, make_event(EventType::kFirmChanged, kNoAccount, FirmChange{{.name = name}}));
+  const auto assignment = make_event(EventType::kFirmAssigned, kAccount, FirmAssignment{name});
+  EXPECT_EQ(submit_event(operator_id, assignment), RequestStatus::kVenueOnly);
+  EXPECT_EQ(submit_event({}, assignment), RequestStatus::kOk);
+  EXPECT_EQ(submit_event(operator_id, deposit_), RequestStatus::kUnknownAccount);
+  EXPECT_EQ(submit_event(operator_id, make_market_change(MarketPhase::kClosing)),
+            RequestStatus::kVenueOnly);
+}
+
+TEST_F(OperatorTest, RetryByAnotherOperatorIsADuplicate) {
   AdminRequest request{
       .request_id = RequestId{1},
-      .operator_id = OperatorId{7},
+      .operator_id = create_operator("anna"),
       .event = make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{1}})};
   send_message(kAdmin, request);
   EXPECT_FALSE(take_reply().is_duplicate);
-  request.operator_id = OperatorId{8};
+  request.operator_id = create_operator("boris");
   send_message(kAdmin, request);
   const AdminReply reply = take_reply();
   EXPECT_EQ(reply.status, RequestStatus::kOk);

@@ -1,0 +1,129 @@
+#include "admin/access/access_control.h"
+
+#include "admin/access/operator_token.h"
+
+namespace kestrel::admin {
+namespace {
+
+bool is_admin_token(const Deployment& deployment, std::string_view token) {
+  return contains_token({&deployment.admin_token, 1}, token);
+}
+
+std::optional<Caller> find_caller(const ReferenceData& data, const TokenHash& token_hash) {
+  const Operator* const entry = data.get_operator_table().find_active_operator(token_hash);
+  if (entry == nullptr) {
+    return std::nullopt;
+  }
+  Caller caller{*entry};
+  if (entry->has_firm()) {
+    caller.firm_name = data.get_risk_settings().get_firm(entry->firm_id).name;
+  }
+  return caller;
+}
+
+ApiResult<> check_account_firm(Call& call, AccountId account_id) {
+  const auto snapshot = call.begin_read().and_then(
+      [&](Sequence sequence) { return call.get_reader().fetch_ledger(account_id, sequence); });
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  return snapshot->ledger.firm_id == call.get_caller().firm_id
+             ? ApiResult<>{}
+             : make_unknown_account_error(account_id);
+}
+
+ApiResult<> check_login_firm(Call& call, const Username& username) {
+  std::optional<AccountId> account_id;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    if (const Login* login = data.find_login(username); login && !login->account_ids.empty()) {
+      account_id = login->account_ids.front();
+    }
+  }));
+  const auto result = account_id ? check_account_firm(call, *account_id) : ApiResult<>{};
+  const bool is_unknown =
+      !account_id || (!result && result.error().kind.http_status == kUnknownAccount.http_status);
+  return is_unknown ? make_unknown_login_error(username) : result;
+}
+
+/// Returns whether the parameter limits the query to the caller's firm.
+ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
+  const std::string& name = parameter.name;
+  const auto confirm_restriction = [] { return true; };
+  if (std::holds_alternative<FirmName>(parameter.prototype)) {
+    const FirmName own_name = *call.get_caller().firm_name;
+    if (const FirmName requested = call.find_value<FirmName>(name).value_or(own_name);
+        requested != own_name) {
+      return make_unknown_firm_error(requested);
+    }
+    call.set_value(name, own_name);
+    return true;
+  }
+  if (name == "account_id" && call.find_value<AccountId>(name)) {
+    return check_account_firm(call, call.get_account_id()).map(confirm_restriction);
+  }
+  if (name == "username" && call.find_value<Username>(name)) {
+    return check_login_firm(call, call.get_value<Username>(name)).map(confirm_restriction);
+  }
+  return false;
+}
+
+}  // namespace
+
+bool is_issued_token(const Deployment& deployment, std::string_view token) {
+  return is_admin_token(deployment, token) || has_valid_mac(deployment.cluster.password_key, token);
+}
+
+ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRequest& request,
+                                      ClusterAccess& cluster) {
+  if (is_admin_token(cluster.get_initial_deployment(), request.token)) {
+    return Caller{};
+  }
+  std::optional<Caller> caller;
+  const auto set_caller = [&, token_hash = hash_token(request.token)](const ReferenceData& data) {
+    caller = find_caller(data, token_hash);
+  };
+  const auto reader = cluster.acquire_reader();
+  KESTREL_RETURN_IF_ERROR(reader);
+  if (endpoint.is_kill_switch()) {
+    KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
+  }
+  if (!caller) {
+    const auto sequence = (*reader)->fetch_last_sequence();
+    KESTREL_RETURN_IF_ERROR(sequence);
+    KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, *sequence, set_caller));
+  }
+  if (!caller) {
+    return make_api_error(kUnauthorized, "{}", describe_status(RequestStatus::kOperatorRevoked));
+  }
+  return *caller;
+}
+
+ApiResult<> check_permission(const Endpoint& endpoint, const Operator& caller) {
+  const Permission permission = endpoint.permission;
+  if (permission.scope == DataScope::kVenue && caller.has_firm()) {
+    return make_api_error(kForbidden, "`{}` is not available to a firm's operator",
+                          endpoint.get_command());
+  }
+  if (caller.role < permission.min_role) {
+    return make_api_error(kForbidden, "`{}` requires the role {}; operator {} has the role {}",
+                          endpoint.get_command(), get_operator_role_name(permission.min_role),
+                          trim_text(caller.name), get_operator_role_name(caller.role));
+  }
+  return {};
+}
+
+ApiResult<> restrict_query_to_firm(const Endpoint& endpoint, Call& call) {
+  if (!call.get_caller().has_firm() || endpoint.permission.scope != DataScope::kFirm) {
+    return {};
+  }
+  bool is_restricted = false;
+  for (const Parameter& parameter : endpoint.parameters) {
+    const auto result = restrict_parameter(parameter, call);
+    KESTREL_RETURN_IF_ERROR(result);
+    is_restricted = is_restricted || *result;
+  }
+  return is_restricted
+             ? ApiResult<>{}
+             : make_api_error(kForbidden, "a firm's operator must give `{}` an account_id",
+                              endpoint.get_command());
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,112 @@
+#include "admin/access/operator_endpoints.h"
+
+#include "admin/access/access_control.h"
+#include "admin/access/operator_token.h"
+
+namespace kestrel::admin {
+namespace {
+
+ApiResult<Json> submit_change(Call& call, Operator change, bool is_new = false) {
+  change.name = call.get_value<OperatorName>("name");
+  return call.submit_request({.is_new_login = is_new,
+                              .event = make_event(EventType::kOperatorChanged, kNoAccount, change)},
+                             fmt::format("operator {}", trim_text(change.name)));
+}
+
+ApiResult<Json> submit_new_token(Call& call, Operator change, bool is_new) {
+  const auto& request_id = call.get_value<std::string>("request_id");
+  if (!has_random_form(request_id)) {
+    return make_api_error(kInvalidArgument,
+                          "request_id: its repeat returns the token, so it needs 32 random "
+                          "hexadecimal digits or a UUID");
+  }
+  const auto& name = call.get_value<OperatorName>("name");
+  const std::string token = derive_operator_token(
+      call.get_cluster().get_initial_deployment().cluster.password_key, name, request_id);
+  change.token_hash = hash_token(token);
+  return submit_change(call, change, is_new).map([&](Json result) {
+    result.update(Json{{"name", trim_text(name)}, {"token", token}});
+    return result;
+  });
+}
+
+ApiResult<Json> create_operator(Call& call) {
+  const auto role = call.find_value<ChoiceIndex>("role");
+  if (!role) {
+    return make_api_error(kInvalidArgument, "missing parameter \"role\"");
+  }
+  return call.resolve_firm().and_then([&](FirmId firm_id) {
+    return submit_new_token(call, {.firm_id = firm_id, .role = static_cast<OperatorRole>(*role)},
+                            /*is_new=*/true);
+  });
+}
+
+ApiResult<Json> reset_token(Call& call) { return submit_new_token(call, {}, /*is_new=*/false); }
+
+ApiResult<Json> revoke_operator(Call& call) { return submit_change(call, {.is_revoked = true}); }
+
+ApiResult<Json> list_operators(Call& call) {
+  const auto firm_id = call.resolve_firm();
+  KESTREL_RETURN_IF_ERROR(firm_id);
+  Json rows = Json::array();
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    for (const auto& [name, entry] : data.get_operator_table().get_operators()) {
+      if (*firm_id == kAllFirms || entry.firm_id == *firm_id) {
+        rows.emplace_back(describe_operator(entry))["firm"] =
+            entry.has_firm()
+                ? Json(trim_text(data.get_risk_settings().get_firm(entry.firm_id).name))
+                : Json();
+      }
+    }
+  }));
+  return Json{{"operators", std::move(rows)}};
+}
+
+ApiResult<Json> show_caller(Call& call) {
+  const Caller& caller = call.get_caller();
+  Json result = describe_operator(caller);
+  result["firm"] = caller.has_firm() ? Json(caller.get_firm_text()) : Json();
+  Json& commands = result["commands"] = Json::array();
+  for (const EndpointGroup& group : get_endpoint_groups()) {
+    for (const Endpoint& endpoint : group.endpoints) {
+      if (check_permission(endpoint, caller)) {
+        commands.push_back(endpoint.get_command());
+      }
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+std::vector<Endpoint> make_operator_endpoints() {
+  using enum EndpointKind;
+  const Parameter name{"name", OperatorName{}, "Operator name, of up to 16 characters",
+                       /*is_required=*/true};
+  return {
+      {"create",
+       "Create an operator and print its token",
+       kAction,
+       kAdministerVenue,
+       create_operator,
+       {name,
+        {"role", ChoiceIndex{}, "viewer, risk or admin; required", false, kOperatorRoleNames},
+        {"firm", FirmName{}, "Limit the operator to this firm"}}},
+      {"reset-token",
+       "Replace the token and print the new one",
+       kSetting,
+       kAdministerVenue,
+       reset_token,
+       {name}},
+      {"revoke", "End the operator's access", kAction, kAdministerFirm, revoke_operator, {name}},
+      {"list",
+       "List operators",
+       kQuery,
+       kAdministerFirm,
+       list_operators,
+       {{"firm", FirmName{}, "Only this firm's operators"}}},
+      {"show", "Show the caller's name, role, firm and commands", kQuery, kViewMarket, show_caller},
+  };
+}
+
+}  // namespace kestrel::admin

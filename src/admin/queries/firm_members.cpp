@@ -1,0 +1,46 @@
+#include "admin/queries/firm_members.h"
+
+#include "admin/queries/account_usage.h"
+
+namespace kestrel::admin {
+
+ApiResult<FirmMembers::Pointer> FirmMembers::fetch(Call& call) {
+  if (!call.find_value<FirmName>("firm")) {
+    return nullptr;
+  }
+  const auto copy = fetch_firm_ledgers(call);
+  KESTREL_RETURN_IF_ERROR(copy);
+  auto members = std::make_shared<FirmMembers>(copy->first_sequence);
+  for (const AccountLedger& ledger : copy->ledgers) {
+    members->account_ids.insert(ledger.account_id);
+  }
+  return members;
+}
+
+ApiResult<FirmMembers::Pointer> FirmMemberCache::fetch_for_page(Call& call, SequenceRange range,
+                                                                EventSpan events,
+                                                                bool is_first_page) {
+  const auto& firm_name = call.get_value<FirmName>("firm");
+  std::unique_lock lock{mutex_};
+  if (const auto position = entries_.find(firm_name);
+      position != entries_.end() && !is_first_page && position->second.sequence >= range.after) {
+    Entry& entry = position->second;
+    if (std::ranges::none_of(events, [&](const StreamEvent& event) {
+          return event.sequence > entry.sequence && (event.type == EventType::kAccountCreated ||
+                                                     event.type == EventType::kFirmAssigned);
+        })) {
+      entry.sequence = std::max(entry.sequence, range.last);
+      return entry.members;
+    }
+  }
+  lock.unlock();
+  auto members = FirmMembers::fetch(call);
+  KESTREL_RETURN_IF_ERROR(members);
+  lock.lock();
+  if (Entry& entry = entries_[firm_name]; (*members)->sequence >= entry.sequence) {
+    entry = {*members, (*members)->sequence};
+  }
+  return members;
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "admin/api/api_result.h"
+#include "stream/event_ring.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel::admin {
+
+class Call;
+
+/// The accounts of one firm.
+struct FirmMembers {
+  using Pointer = std::shared_ptr<const FirmMembers>;
+
+  /// Returns those of the argument "firm", or null without one.
+  [[nodiscard]] static ApiResult<Pointer> fetch(Call& call);
+
+  [[nodiscard]] bool has_account(AccountId id) const { return account_ids.contains(id); }
+  [[nodiscard]] bool has_login(const Login& login) const {
+    return !login.account_ids.empty() && has_account(login.account_ids.front());
+  }
+
+  Sequence sequence{};  // The set reflects at least the events through it.
+  boost::unordered_flat_set<AccountId> account_ids;
+};
+
+/// Saves an export from copying all ledgers for each page. Thread-safe.
+class FirmMemberCache {
+ public:
+  /// As FirmMembers::fetch, but the result only has to reflect the stream through the page `range`.
+  /// `events` is all of that range.
+  [[nodiscard]] ApiResult<FirmMembers::Pointer> fetch_for_page(Call& call, SequenceRange range,
+                                                               EventSpan events,
+                                                               bool is_first_page);
+
+ private:
+  struct Entry {
+    FirmMembers::Pointer members;
+    Sequence sequence{};  // No membership has changed between `members` and it.
+  };
+
+  std::mutex mutex_;
+  std::map<FirmName, Entry> entries_;
+};
+
+}  // namespace kestrel::admin
