@@ -9,6 +9,8 @@
 #include "admin/admin_process.h"
 #include "admin/audit/kill_row_export.h"
 #include "admin/audit/old_kill_records.h"
+#include "checker/engine_log_route.h"
+#include "checker/stream_check_route.h"
 #include "cluster/storage_routes.h"
 #include "config/genesis_file.h"
 #include "config/password_key_record.h"
@@ -62,6 +64,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   std::unique_ptr<feed::FeedService> feed_service;
   if constexpr (std::is_same_v<NodeType, EngineNode>) {
     add_delivery_route(runtime, *node);
+    history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
     if (runtime.get_deployment().feed.is_enabled) {
       // A directory that the replica refuses must stay unchanged.
       auto service = node->get_replica().check_directory().and_then(
@@ -76,6 +79,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
     add_repair_routes(runtime, *node);
+    history::add_stream_check_route(runtime.get_http_router(), config.data_directory);
     admin::add_kill_row_route(runtime,
                               std::bind_front(&AdminProcessor::list_kill_audit_rows,
                                               &node->get_sequencer().get_admin_processor()));

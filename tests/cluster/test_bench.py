@@ -6,6 +6,7 @@ import json
 import os
 import pathlib
 import select
+import shutil
 import signal
 import subprocess
 
@@ -143,6 +144,45 @@ def test_shards_divide_a_running_cluster_that_has_traded(start_cluster):
                                ["0/2", "1/2"])
         assert [report["account_count"] for report in reports] == [account_count // 2] * 2
     assert len(cluster.fetch_running_nodes()) == len(cluster.nodes)
+
+
+def copy_without_data(cluster, directory):
+    """Return a copy of the cluster directory as a load generator's host has it."""
+    shutil.copytree(cluster.directory, directory,
+                    ignore=shutil.ignore_patterns("data", "logs", "run"))
+    return directory
+
+
+def test_shards_on_other_hosts_check_every_source(start_cluster, tmp_path_factory):
+    directory = copy_without_data(start_cluster(), tmp_path_factory.mktemp("host") / "cluster")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        checks = [report["check"] for report in executor.map(
+            lambda shard: run_bench(*SHORT_LOAD, "--config", directory, "--shard", shard),
+            ["0/2", "1/2"])]
+    for check in checks:
+        assert check["checked_sources"] == ["clients", "stream", "engine_logs"]
+        assert check["engine_record_count"] < check["request_count"]
+    assert 2 * checks[0]["paired_match_count"] > checks[0]["stream_event_count"]
+    assert checks[1]["paired_match_count"] == 0
+
+
+def test_remote_engine_log_survives_the_loss_of_its_replica(start_cluster, tmp_path_factory):
+    cluster = start_cluster()
+    directory = copy_without_data(cluster, tmp_path_factory.mktemp("host") / "cluster")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(run_bench, "--rate", 2000, "--duration", 3, "--config", directory)
+        cluster.nodes["engine-0-2"].wait_for_metric("engine_requests_total", 1000)
+        cluster.nodes["engine-0-2"].kill()
+        assert "engine_logs" in run.result()["check"]["checked_sources"]
+
+
+@pytest.mark.parametrize("role, path, body", [
+    ("engine", "engine-log", "short"), ("engine", "engine-log", "\0" * 16),
+    ("sequencer", "stream-check", "[1]")])
+def test_checker_routes_refuse_a_malformed_query(start_cluster, role, path, body):
+    node = start_cluster().get_nodes(role)[0]
+    assert node.send_request("POST", f"/internal/v1/{path}", body)[0] == 400
+    assert node.send_request("POST", f"/internal/v1/{path}", body, token="wrong")[0] == 401
 
 
 def test_running_cluster_must_be_up_and_allow_faults(init_cluster):

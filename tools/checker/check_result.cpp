@@ -15,6 +15,7 @@ constexpr auto kCountFields = std::to_array<std::pair<const char*, std::uint64_t
     {"engine_record_count", &CheckCounts::engine_record_count},
     {"logged_ack_count", &CheckCounts::logged_ack_count},
     {"matched_execution_count", &CheckCounts::matched_execution_count},
+    {"paired_match_count", &CheckCounts::paired_match_count},
     {"balance_answer_count", &CheckCounts::balance_answer_count},
     {"restatement_count", &CheckCounts::restatement_count},
     {"balance_reject_count", &CheckCounts::balance_reject_count},
@@ -60,6 +61,8 @@ const char* get_baseline_name(const CheckResult& result) {
 }
 
 }  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, account_id, order_id, message)
 
 void CheckResult::add_violation(Violation violation) {
   const bool is_refusal = violation.promise == Promise::kNoWrongRefusal;
@@ -135,6 +138,27 @@ void to_json(nlohmann::json& output, const CheckResult& result) {
   for (const auto& [name, field] : kCountFields) {
     output[name] = result.counts.*field;
   }
+}
+
+nlohmann::json encode_result(const CheckResult& result) {
+  nlohmann::json document = result;
+  document["members"] = std::tie(result.violations, result.wrong_refusals, result.is_stream_checked,
+                                 result.are_engine_logs_checked, result.starts_at_genesis);
+  return document;
+}
+
+CheckResult decode_result(const nlohmann::json& document) {
+  CheckResult result{.violation_count = document.at("violation_count"),
+                     .wrong_refusal_count = document.at("wrong_refusal_count")};
+  document.at("source_errors").get_to(result.source_errors);
+  std::tie(result.violations, result.wrong_refusals, result.is_stream_checked,
+           result.are_engine_logs_checked, result.starts_at_genesis) =
+      document.at("members")
+          .get<std::tuple<std::vector<Violation>, std::vector<Violation>, bool, bool, bool>>();
+  for (const auto& [name, field] : kCountFields) {
+    result.counts.*field = document.at(name);
+  }
+  return result;
 }
 
 }  // namespace kestrel::history

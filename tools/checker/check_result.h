@@ -38,6 +38,7 @@ struct CheckCounts {
   std::uint64_t engine_record_count = 0;
   std::uint64_t logged_ack_count = 0;         // Acks found in an engine's log.
   std::uint64_t matched_execution_count = 0;  // Executions compared with their trade report.
+  std::uint64_t paired_match_count = 0;       // Matches whose two trade reports were compared.
   std::uint64_t balance_answer_count = 0;     // Balance answers compared with the replay.
   std::uint64_t restatement_count = 0;
   std::uint64_t balance_reject_count = 0;
@@ -86,5 +87,10 @@ struct CheckResult {
 
 /// Lets nlohmann::json convert a result. See docs/history-format.md.
 void to_json(nlohmann::json& output, const CheckResult& result);
+
+/// Converts a result without loss, for another process of the same build.
+[[nodiscard]] nlohmann::json encode_result(const CheckResult& result);
+/// Throws nlohmann::json::exception if `document` is not from encode_result.
+[[nodiscard]] CheckResult decode_result(const nlohmann::json& document);
 
 }  // namespace kestrel::history

@@ -87,8 +87,7 @@ class EngineLogReader final : public LogReader {
       return false;
     }
     const Command& command = (*entry)->command;
-    if (router != nullptr && (*entry)->kind == EntryKind::kCommand &&
-        get_command_type(command.tag) == CommandType::kMessages) {
+    if (router != nullptr && has_channel_messages(**entry)) {
       router->on_engine_messages(engine_id_, get_command_peer(command.tag), command.body,
                                  (*entry)->time.log);
     }
@@ -102,6 +101,11 @@ class EngineLogReader final : public LogReader {
 };
 
 }  // namespace
+
+bool has_channel_messages(const LogEntry& entry) {
+  return entry.kind == EntryKind::kCommand &&
+         get_command_type(entry.command.tag) == CommandType::kMessages;
+}
 
 std::unique_ptr<StreamReader> make_journal_stream_reader(const Deployment& deployment,
                                                          std::uint8_t generation) {

@@ -18,10 +18,16 @@ constexpr Duration kRetentionInterval = 50ms;  // An engine keeps a log segment 
 /// A used cluster's stream is replayed from genesis up to this length, which takes about a second.
 constexpr std::uint64_t kMaxReplayedEventCount = 4'000'000;
 
+/// A copy of the cluster directory has no data directories, even on the same host.
 bool is_role_local(const Deployment& deployment, Role role) {
-  return std::ranges::all_of(deployment.nodes, [&](const NodeConfig& node) {
-    return node.id.role != role || is_local_address(deployment.get_address(node));
-  });
+  return std::ranges::all_of(deployment.nodes,
+                             [&](const NodeConfig& node) {
+                               return node.id.role != role ||
+                                      is_local_address(deployment.get_address(node));
+                             }) &&
+         std::ranges::any_of(deployment.nodes, [&](const NodeConfig& node) {
+           return node.id.role == role && std::filesystem::exists(node.data_directory);
+         });
 }
 
 bool can_replay_events(std::uint64_t event_count, const StreamConfig& config) {
@@ -47,10 +53,13 @@ Result<std::unique_ptr<LogFeeder>> LogFeeder::open(const Deployment& deployment,
   if (config.has_stream) {
     KESTREL_RETURN_IF_ERROR(feeder->open_stream(deployment, genesis, config));
   }
-  config.has_engine_logs &= is_role_local(deployment, Role::kEngine);
+  const bool are_engines_local = is_role_local(deployment, Role::kEngine);
   for (std::size_t index = 0; config.has_engine_logs && index < deployment.cluster.engine_count;
        ++index) {
-    auto reader = open_engine_log_reader(deployment, static_cast<EngineId>(index));
+    const auto engine_id = static_cast<EngineId>(index);
+    auto reader = are_engines_local ? open_engine_log_reader(deployment, engine_id)
+                                    : open_network_engine_log_reader(deployment, engine_id,
+                                                                     config.fetched_accounts);
     KESTREL_RETURN_IF_ERROR(reader);
     feeder->feeds_.push_back({std::move(*reader)});
   }

@@ -22,9 +22,9 @@ class LogReader;
 ///   auto result = checker.finish_checks();
 class LogFeeder {
  public:
-  /// Call while the cluster is up, before any client logs in. Tails the journals if they are on
-  /// this host, and otherwise fetches the stream over the network. Sets `start_sequence`,
-  /// `starts_at_genesis` and `has_engine_logs` in `config` to what it can supply.
+  /// Call while the cluster is up, before any client logs in. Tails the logs that are on
+  /// this host, and fetches the others over the network. Sets `start_sequence` and
+  /// `starts_at_genesis` in `config` to what it can supply.
   [[nodiscard]] static Result<std::unique_ptr<LogFeeder>> open(const Deployment& deployment,
                                                                const Genesis& genesis,
                                                                CheckerConfig& config);

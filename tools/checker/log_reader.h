@@ -1,11 +1,28 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <memory>
 
 #include "checker/log_router.h"
 #include "config/deployment.h"
+#include "replication/committed_log_reader.h"
 
 namespace kestrel::history {
+
+/// Whether each replica of a group has failed since the last record was read.
+using ReplicaStatuses = std::array<Result<>, kReplicaCount>;
+
+/// Any two replicas together have every committed record, so one may fail.
+[[nodiscard]] inline Result<> check_replicas(const ReplicaStatuses& statuses) {
+  const auto has_failed = [](const Result<>& status) { return !status; };
+  return std::ranges::count_if(statuses, has_failed) > 1
+             ? *std::ranges::find_if(statuses, has_failed)
+             : Result<>{};
+}
+
+/// Returns whether LogRouter::on_engine_messages takes the command of `entry`.
+[[nodiscard]] bool has_channel_messages(const LogEntry& entry);
 
 /// Reads one committed log of a running cluster, from whichever replica has it.
 class LogReader {
@@ -47,5 +64,8 @@ class StreamReader : public LogReader {
 
 [[nodiscard]] Result<std::unique_ptr<StreamReader>> open_network_stream_reader(
     const Deployment& deployment, const Genesis& genesis, AccountFilter accounts);
+/// Starts at the current end of the log.
+[[nodiscard]] Result<std::unique_ptr<LogReader>> open_network_engine_log_reader(
+    const Deployment& deployment, EngineId engine_id, AccountFilter accounts);
 
 }  // namespace kestrel::history

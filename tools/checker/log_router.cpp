@@ -79,20 +79,12 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
   }
 }
 
-bool are_counterparts(const TradeReport& first, const TradeReport& second) {
-  return first.quantity == second.quantity && first.price == second.price &&
-         first.instrument_id == second.instrument_id && is_buy(first.side) != is_buy(second.side) &&
-         is_maker_report(first.liquidity) && !is_maker_report(second.liquidity) &&
-         is_auction_report(first.liquidity) == is_auction_report(second.liquidity);
-}
-
 }  // namespace
 
 LogRouter::LogRouter(const CheckerConfig& config)
     : batches_(config.shard_count),
       queues_(config.shard_count),
-      stream_sequence_{config.start_sequence},
-      split_match_sequence_{config.starts_at_genesis ? Sequence{} : config.start_sequence + 1},
+      stream_check_{config.start_sequence, config.starts_at_genesis},
       has_other_clients_{config.has_other_clients} {
   for (const AccountConfig& account : config.accounts) {
     KESTREL_ASSERT(account.shard_index < config.shard_count, "shard_index {}", account.shard_index);
@@ -106,17 +98,7 @@ LogRouter::LogRouter(const CheckerConfig& config)
 void LogRouter::on_stream_event(const StreamEvent& event) {
   writer_.write_record({RecordType::kStreamEvent, 0, to_bytes(event)});
   ++result_.counts.stream_event_count;
-  if (event.sequence != stream_sequence_ + 1) {
-    result_.add_violation(Promise::kExactBalance, event.account_id, {},
-                          "stream sequence {} follows {}", event.sequence, stream_sequence_);
-  }
-  stream_sequence_ = event.sequence;
-  if (event.type == EventType::kTradeReport && has_whole_stream_) {
-    check_match(event);
-    phases_.check_report(event, result_);
-  } else if (event.type == EventType::kInstrumentStatus) {
-    phases_.on_status(event, result_);
-  }
+  stream_check_.on_event(event, result_);
   if (event.account_id == kNoAccount) {
     for (LogBatch& batch : batches_) {
       batch.stream_events.push_back(event);
@@ -128,11 +110,9 @@ void LogRouter::on_stream_event(const StreamEvent& event) {
 }
 
 void LogRouter::skip_stream_through(Sequence sequence) {
-  if (sequence > stream_sequence_) {
+  if (sequence > get_stream_sequence()) {
     writer_.write_record({RecordType::kStreamSkip, 0, to_bytes(sequence)});
-    stream_sequence_ = sequence;
-    has_whole_stream_ = false;
-    phases_ = {};
+    stream_check_.skip_through(sequence);
     count_record();
   }
 }
@@ -178,7 +158,7 @@ void LogRouter::publish_batch() {
   writer_.write_record({RecordType::kBatchPublished});
   for (std::size_t index = 0; index < batches_.size(); ++index) {
     LogBatch& batch = batches_[index];
-    batch.stream_sequence = stream_sequence_;
+    batch.stream_sequence = get_stream_sequence();
     queues_[index].push_batch(batch);
     batch.stream_events.clear();
     batch.engine_records.clear();
@@ -202,47 +182,9 @@ void LogRouter::count_record() {
   }
 }
 
-void LogRouter::check_match(const StreamEvent& event) {
-  const auto report = event.get_body<TradeReport>();
-  MatchState& match = matches_[to_underlying(get_engine_id(report.match_number))];
-  if (match.unpaired_event && report.match_number == match.last_match_number) {
-    if (!are_counterparts(match.unpaired_event->get_body<TradeReport>(), report)) {
-      result_.add_violation(Promise::kExactBalance, event.account_id, report.order_id,
-                            "the reports of match {} at sequences {} and {} disagree",
-                            report.match_number, match.unpaired_event->sequence, event.sequence);
-    }
-    match.unpaired_event.reset();
-    return;
-  }
-  report_unpaired_event(match);
-  if (match.last_match_number != MatchNumber{} &&
-      to_underlying(report.match_number) != to_underlying(match.last_match_number) + 1) {
-    result_.add_violation(Promise::kExactBalance, event.account_id, report.order_id,
-                          "match {} at sequence {} follows match {} of the same engine",
-                          report.match_number, event.sequence, match.last_match_number);
-  }
-  match = {report.match_number, event};
-}
-
-void LogRouter::report_unpaired_event(MatchState& match) {
-  const auto event = std::exchange(match.unpaired_event, std::nullopt);
-  if (event && event->sequence != split_match_sequence_) {
-    const auto report = event->get_body<TradeReport>();
-    result_.add_violation(Promise::kExactBalance, event->account_id, report.order_id,
-                          "match {} has only one report, at sequence {}", report.match_number,
-                          event->sequence);
-  }
-}
-
 void LogRouter::finish_checks() {
-  if (batches_.front().has_stream && has_whole_stream_) {
-    for (MatchState& match : matches_) {
-      const bool is_last_event =
-          match.unpaired_event && match.unpaired_event->sequence == stream_sequence_;
-      if (!(has_other_clients_ && is_last_event)) {
-        report_unpaired_event(match);
-      }
-    }
+  if (batches_.front().has_stream) {
+    stream_check_.finish_checks(has_other_clients_, result_);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -10,14 +9,14 @@
 #include "checker/engine_rules.h"
 #include "checker/history_file.h"
 #include "checker/log_queue.h"
-#include "checker/phase_check.h"
+#include "checker/stream_check.h"
 #include "core/account_index_map.h"
 #include "core/node_id.h"
 
 namespace kestrel::history {
 
-/// Takes the committed logs, checks what spans accounts (contiguous sequences, two reports for each
-/// match) and routes the records to the shards in batches. One thread calls it.
+/// Takes the committed logs, runs the StreamCheck and routes the records to the shards in batches.
+/// One thread calls it.
 class LogRouter {
  public:
   explicit LogRouter(const CheckerConfig& config);
@@ -42,21 +41,15 @@ class LogRouter {
   /// If true, the caller must let the shards catch up before it feeds more.
   [[nodiscard]] bool is_backlogged() const;
 
-  [[nodiscard]] Sequence get_stream_sequence() const { return stream_sequence_; }
+  [[nodiscard]] Sequence get_stream_sequence() const { return stream_check_.get_sequence(); }
+  [[nodiscard]] bool has_whole_stream() const { return stream_check_.has_whole_stream(); }
   [[nodiscard]] const CheckResult& get_result() const { return result_; }
 
  private:
   friend class Checker;
 
-  struct MatchState {
-    MatchNumber last_match_number{};
-    std::optional<StreamEvent> unpaired_event;
-  };
-
   LogBatch& get_batch(AccountId account_id);
   void count_record();
-  void check_match(const StreamEvent& event);
-  void report_unpaired_event(MatchState& match);
   void finish_checks();
 
   AccountIndexMap account_indexes_;
@@ -64,12 +57,8 @@ class LogRouter {
   std::vector<LogBatch> batches_;             // Indexed by shard, as is queues_.
   std::vector<LogQueue> queues_;
   std::size_t unpublished_count_ = 0;
-  Sequence stream_sequence_;
-  Sequence split_match_sequence_;  // The counterpart of this report may precede the history.
+  StreamCheck stream_check_;
   bool has_other_clients_;
-  bool has_whole_stream_ = true;
-  PhaseCheck phases_;
-  std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
   std::array<EngineRules, kMaxEngineCount> engine_rules_;
   CheckResult result_;
   HistoryWriter writer_;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <optional>
 #include <vector>
 
+#include "checker/log_reader.h"
 #include "checker/retaining_disk_reader.h"
 #include "config/deployment.h"
 
@@ -77,13 +77,7 @@ class ReplicaCursor {
     }
   }
 
-  /// Any two replicas together have every committed record, so one may fail.
-  [[nodiscard]] Result<> check_health() const {
-    const auto has_failed = [](const Result<>& status) { return !status; };
-    return std::ranges::count_if(statuses_, has_failed) > 1
-               ? *std::ranges::find_if(statuses_, has_failed)
-               : Result<>{};
-  }
+  [[nodiscard]] Result<> check_health() const { return check_replicas(statuses_); }
 
  private:
   /// Reopening decodes up to a whole segment, so an ordinary delay of a write must not cause it.
@@ -105,8 +99,8 @@ class ReplicaCursor {
   }
 
   OpenFunction open_journal_;
-  std::vector<RetainingDiskReader> disks_;        // Indexed by replica.
-  std::array<Result<>, kReplicaCount> statuses_;  // Since the last record.
+  std::vector<RetainingDiskReader> disks_;  // Indexed by replica.
+  ReplicaStatuses statuses_;
   std::size_t replica_index_ = 0;
   std::optional<Journal> journal_;
   Duration idle_timeout_ = kMinIdleTimeout;
