@@ -1,0 +1,14 @@
+# Scaling on separate machines
+
+## Questions
+
+One machine of 32 cores is [full at 6M orders/s](capacity.md), shares one disk and one kernel among all replicas, and
+tells a replica's peers of its crash. So it cannot answer these:
+
+1. Does throughput grow by 1.8 for each doubling of gateways and engines, up to 24 and 8?
+2. Does that cluster carry 6M orders/s for 60 s with every source checked, and what binds on the way to 10M?
+3. Does a host's silent power loss at peak load cost no refusal and under 250 ms?
+4. At 3M orders/s, where does each machine's time go, and why are the slowest orders slow?
+
+The first cluster has 2 engines and 6 gateways, the least that shows a doubling and a power loss, and finds what
+to fix. The full size runs once, afterwards.
