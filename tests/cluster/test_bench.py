@@ -12,7 +12,7 @@ import subprocess
 
 import pytest
 
-from support.bench import SHORT_LOAD, run_bench
+from support.bench import SHORT_LOAD, run_bench, sum_metric
 from support.cluster import KESTREL, Cluster, run_kestrel
 from support.risk_desk import RiskDesk
 from support.waiting import TIMEOUT_SECONDS, wait_until
@@ -183,6 +183,18 @@ def test_checker_routes_refuse_a_malformed_query(start_cluster, role, path, body
     node = start_cluster().get_nodes(role)[0]
     assert node.send_request("POST", f"/internal/v1/{path}", body)[0] == 400
     assert node.send_request("POST", f"/internal/v1/{path}", body, token="wrong")[0] == 401
+
+
+def test_scale_profile_starts_and_trades():
+    """Its 203 nodes get few accounts and slow heartbeats. Under 8 CPUs, there are fewer engines."""
+    engine_count = min(32, 4 * len(os.sched_getaffinity(0)))
+    settings = ("channel.heartbeat_interval=500ms", "replication.heartbeat_interval=100ms",
+                "replication.leader_timeout=3s", "stream.heartbeat_interval=200ms",
+                "stream.silence_timeout=5s", "feed.enabled=false")
+    report = run_bench("--profile", "scale", "--engines", engine_count, "--account-count", 200,
+                       *SHORT_LOAD, SLOW_HEARTBEATS, *(f"--set={text}" for text in settings))
+    assert (report["gateway_count"], report["engine_count"]) == (100, engine_count)
+    assert sum_metric(report, "udp_send_errors_total") == 0
 
 
 def test_running_cluster_must_be_up_and_allow_faults(init_cluster):

@@ -51,6 +51,9 @@ struct PeriodStatistics {
   [[nodiscard]] std::uint64_t get_sent_count(Action action) const {
     return sent_counts[kestrel::to_underlying(action)];
   }
+  [[nodiscard]] Duration get_outage_span() const {
+    return outage_end_time > outage_start_time ? outage_end_time - outage_start_time : Duration{};
+  }
   [[nodiscard]] std::uint64_t count_sent_requests() const;
   [[nodiscard]] std::uint64_t count_unavailable_requests() const;
   [[nodiscard]] Latencies combine_latencies() const;

@@ -249,7 +249,8 @@ class ReportBuilder {
                          {"sent_count", sum.count_sent_requests()},
                          {"accepted_count", latencies.accept.count_samples()},
                          {"trade_report_count", sum.execution_count},
-                         {"unavailable_count", sum.count_unavailable_requests()}});
+                         {"unavailable_count", sum.count_unavailable_requests()},
+                         {"outage_ms", to_milliseconds(sum.get_outage_span())}});
       seconds.back().update(describe_latencies(latencies));
     }
     report_["worst_second"] = find_worst_entry(seconds);

@@ -1,13 +1,17 @@
 #include "checker/engine_log_route.h"
 
 #include <algorithm>
-#include <list>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <ranges>
+#include <thread>
 
 #include "channel/channel_command.h"
 #include "checker/log_reader.h"
+#include "checker/retaining_disk_reader.h"
 #include "io/http_client.h"
 #include "replication/committed_log_reader.h"
-#include "storage/posix_disk.h"
 #include "stream/send_array.h"
 #include "wire/order_messages.h"
 
@@ -17,7 +21,9 @@ namespace {
 constexpr const char* kPath = "/internal/v1/engine-log";
 constexpr WorkerPool kPool{1};
 constexpr std::size_t kMaxScannedBytes = 4 << 20;  // For one page.
-constexpr std::size_t kMaxReaderCount = 64;
+constexpr std::size_t kMaxClientCount = 256;
+constexpr Duration kClientTimeout = 20s;
+constexpr Duration kRetentionInterval = 500ms;  // An engine keeps a log segment for seconds.
 
 /// A body has this header, and then an EntryHeader and its messages for each entry that has any.
 struct PageHeader {
@@ -65,60 +71,84 @@ void append_entry(const LogEntry& entry, AccountFilter accounts, ByteBuffer& bod
   body.resize(header.size == 0 ? header_offset : body.size());
 }
 
-/// Keeps the reader of each recent page, because a new one scans from the start of a segment.
+Result<ByteBuffer> read_page(CommittedLogReader& reader, const EngineLogQuery& query) {
+  ByteBuffer body(sizeof(PageHeader));
+  std::size_t scanned_size = 0;
+  while (scanned_size < kMaxScannedBytes) {
+    const auto entry = reader.read_next_entry();
+    KESTREL_RETURN_IF_ERROR(entry);
+    if (!*entry) {
+      break;
+    }
+    if (query.first_index != EngineLogQuery::kEndIndex && has_channel_messages(**entry)) {
+      append_entry(**entry, query.accounts, body);
+      scanned_size += (*entry)->command.body.size();
+    }
+  }
+  const PageHeader header{reader.get_next_index(), scanned_size >= kMaxScannedBytes};
+  std::ranges::copy(to_bytes(header), body.data());
+  return body;
+}
+
+/// Keeps a reader for each client, because a new one scans from the start of a segment, and keeps
+/// the segments that a client has yet to read open. It releases both after kClientTimeout.
 class PageServer {
  public:
-  explicit PageServer(std::filesystem::path directory) : directory_{std::move(directory)} {}
+  explicit PageServer(std::filesystem::path directory) : disk_{std::move(directory)} {}
 
-  Result<ByteBuffer> read_page(const EngineLogQuery& query) {
-    auto reader = take_reader(query.first_index);
-    KESTREL_RETURN_IF_ERROR(reader);
-    ByteBuffer body(sizeof(PageHeader));
-    std::size_t scanned_size = 0;
-    while (scanned_size < kMaxScannedBytes) {
-      const auto entry = reader->read_next_entry();
-      KESTREL_RETURN_IF_ERROR(entry);
-      if (!*entry) {
-        break;
-      }
-      if (query.first_index != EngineLogQuery::kEndIndex && has_channel_messages(**entry)) {
-        append_entry(**entry, query.accounts, body);
-        scanned_size += (*entry)->command.body.size();
-      }
+  Result<ByteBuffer> serve_query(const EngineLogQuery& query) {
+    const std::scoped_lock lock{mutex_};
+    const std::pair key{query.accounts.modulus, query.accounts.remainder};
+    if (clients_.size() == kMaxClientCount && !clients_.contains(key)) {
+      return make_error("{} checkers are already reading this log", kMaxClientCount);
     }
-    const PageHeader header{reader->get_next_index(), scanned_size >= kMaxScannedBytes};
-    std::ranges::copy(to_bytes(header), body.data());
-    if (readers_.size() == kMaxReaderCount) {
-      readers_.pop_front();
+    Client& client = clients_[key];
+    client.first_index = query.first_index;
+    client.deadline = read_clocks().monotonic + kClientTimeout;
+    if (!thread_.joinable()) {
+      thread_ = std::jthread{std::bind_front(&PageServer::run_thread, this)};
     }
-    readers_.push_back(std::move(*reader));
+    if (!client.reader || client.reader->get_next_index() != query.first_index) {
+      auto reader = CommittedLogReader::open(disk_);
+      KESTREL_RETURN_IF_ERROR(reader);
+      const bool is_at_end = query.first_index == EngineLogQuery::kEndIndex;
+      reader->seek_to_index(is_at_end ? reader->get_first_index() : query.first_index);
+      client.reader = std::move(*reader);
+    }
+    auto body = read_page(*client.reader, query);
+    if (!body) {
+      client.reader.reset();
+    }
     return body;
   }
 
  private:
-  Result<CommittedLogReader> take_reader(std::uint64_t first_index) {
-    if (const auto position =
-            std::ranges::find(readers_, first_index, &CommittedLogReader::get_next_index);
-        position != readers_.end()) {
-      CommittedLogReader reader = std::move(*position);
-      readers_.erase(position);
-      return reader;
+  struct Client {
+    std::uint64_t first_index = 0;  // Of its latest query, which it may repeat.
+    MonotonicTime deadline;
+    std::optional<CommittedLogReader> reader;
+  };
+
+  void run_thread(const std::stop_token& stop_token) {
+    std::condition_variable_any condition;
+    std::unique_lock lock{mutex_};
+    while (!stop_token.stop_requested()) {
+      const MonotonicTime now = read_clocks().monotonic;
+      std::erase_if(clients_, [now](const auto& entry) { return entry.second.deadline < now; });
+      if (clients_.empty()) {
+        disk_.release_segments();
+      } else {
+        disk_.retain_segments(std::ranges::min(clients_ | std::views::values |
+                                               std::views::transform(&Client::first_index)));
+      }
+      condition.wait_for(lock, stop_token, kRetentionInterval, [] { return false; });
     }
-    if (!disk_) {
-      auto disk = open_posix_disk_reader(directory_);
-      KESTREL_RETURN_IF_ERROR(disk);
-      disk_ = std::move(*disk);
-    }
-    auto reader = CommittedLogReader::open(*disk_);
-    KESTREL_RETURN_IF_ERROR(reader);
-    reader->seek_to_index(first_index == EngineLogQuery::kEndIndex ? reader->get_first_index()
-                                                                   : first_index);
-    return reader;
   }
 
-  std::filesystem::path directory_;
-  std::unique_ptr<DiskReader> disk_;
-  std::list<CommittedLogReader> readers_;  // The least recently used is first.
+  std::mutex mutex_;  // Guards the next two members.
+  RetainingDiskReader disk_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Client> clients_;  // By AccountFilter.
+  std::jthread thread_;
 };
 
 std::string convert_to_text(Bytes bytes) {
@@ -143,7 +173,7 @@ void add_engine_log_route(HttpRouter& router, const std::filesystem::path& data_
     if (!query || query->accounts.modulus == 0) {
       return make_error_response(400, "the body is not a log query with a positive modulus");
     }
-    const auto body = server->read_page(*query);
+    const auto body = server->serve_query(*query);
     return body ? HttpResponse{.body = convert_to_text(*body),
                                .headers = {{"Content-Type", "application/octet-stream"}}}
                 : make_error_response(409, body.error().message);

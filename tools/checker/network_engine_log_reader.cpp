@@ -12,7 +12,7 @@ namespace kestrel::history {
 namespace {
 
 constexpr Duration kOpenTimeout = 10s;
-constexpr Duration kFetchTimeout = 1s;
+constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kFetchInterval = 20ms;
 constexpr Duration kIdleTimeout = 500ms;  // A replica that is cut off looks like an idle engine.
 constexpr Duration kReturnInterval = 5s;  // Between attempts to return to kPreferredReplicaIndex.
@@ -20,8 +20,8 @@ constexpr Duration kReturnInterval = 5s;  // Between attempts to return to kPref
 constexpr std::uint8_t kPreferredReplicaIndex = kReplicaCount - 1;
 constexpr std::size_t kMaxBufferedBytes = 1 << 30;
 
-/// Fetches on a thread of its own, also while the checker lags, because an engine trims its log
-/// within seconds.
+/// Fetches on a thread of its own, also while the checker lags, because the other replicas
+/// trim their logs within seconds.
 class NetworkEngineLogReader final : public LogReader {
  public:
   NetworkEngineLogReader(Deployment deployment, EngineId engine_id, AccountFilter accounts)
@@ -97,7 +97,8 @@ class NetworkEngineLogReader final : public LogReader {
       if (!statuses_[replica_index] || now - progress_time > kIdleTimeout) {
         replica_index = (replica_index + kReplicaCount - 1) % kReplicaCount;
         change_time = progress_time = now;
-      } else if (replica_index != kPreferredReplicaIndex && now - change_time > kReturnInterval) {
+      } else if (replica_index != kPreferredReplicaIndex && !has_backlog_ &&
+                 now - change_time > kReturnInterval) {
         replica_index = kPreferredReplicaIndex;
       }
       if (is_paused || !has_backlog_) {

@@ -20,6 +20,7 @@ class RetainingDiskReader final : public DiskReader {
   /// Opens the current segments, and closes those that end before entry `next_index`. A segment
   /// that is created and trimmed between two calls is lost, and a read of it fails.
   void retain_segments(std::uint64_t next_index);
+  void release_segments() { segments_.clear(); }
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "scenario.h"
@@ -18,6 +19,16 @@ TEST_P(Scenario, AnswerIsComparedAtItsOwnSequence) {
   receive_balance(kBalance, 900, 100, first_trade_sequence);
   receive_balance(kBalance + 5, 700, 300);
   EXPECT_EQ(expect_findings({}).counts.balance_answer_count, 3);
+}
+
+TEST_P(Scenario, ResultIsEncodedWithoutLoss) {
+  log_in();
+  accept_order(1, {1, 1});
+  execute_trade(make_trade(1, 1, 1));
+  receive_balance(kBalance, 0, 0);
+  CheckResult result = expect_findings({{Promise::kExactBalance, "filled 0.0000"}});
+  result.merge_result({.are_engine_logs_checked = false, .source_errors = {"trimmed"}});
+  EXPECT_EQ(decode_result(nlohmann::json::parse(encode_result(result).dump())), result);
 }
 
 TEST_P(Scenario, AnswersThatSkipOrDoubleATradeAreCaught) {

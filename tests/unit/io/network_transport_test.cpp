@@ -1,3 +1,5 @@
+#include <set>
+
 #include "io/node_health.h"
 #include "io/tool_endpoint.h"
 #include "test_network.h"
@@ -299,6 +301,26 @@ TEST(StreamFanoutTest, ClustersOnOnePortDoNotReceiveEachOthersGroup) {
   send_text(*network.open_node(kSequencer), kAllSubscribers, "event", MessageKind::kStream);
   EXPECT_THAT(receive_texts(*gateway, 1), ElementsAre("event"));
   EXPECT_THAT(receive_texts(*other_gateway, 0), IsEmpty());
+}
+
+TEST(UdpSenderTest, UsesOneEphemeralPortForAllPeers) {
+  TestNetwork network;
+  const auto gateway = network.open_node(kGateway);
+  std::set<std::uint16_t> source_ports;
+  for (const NodeId peer : {kEngine, kSequencer, kAccountService}) {
+    const NodeConfig& node = *network.deployment.find_node(peer);
+    const auto address = parse_socket_address(network.deployment.get_address(node), node.udp_port);
+    UdpReceiver receiver{take_value(open_unicast_socket(*address)), 1, network.metrics[peer]};
+    send_text(*gateway, peer, "text");
+    ASSERT_TRUE(wait_until([&] {
+      const auto packets = receiver.receive_batch().packets;
+      for (const auto& packet : packets) {
+        source_ports.insert(packet.source_address.get_port());
+      }
+      return !packets.empty();
+    }));
+  }
+  EXPECT_EQ(source_ports.size(), 1);
 }
 
 TEST(UdpBurstTest, SplitsBurstsAtTheUdpSizeLimit) {
