@@ -155,6 +155,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has under 10% or under two hours of disk space left"
+      - alert: KestrelOrderRecordFilling
+        expr: kestrel_record_bytes > 0.8 * (kestrel_record_limit_bytes > 0)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has used 80% of its order record's limit; archive a day"
+      - alert: KestrelOrderRecordLoss
+        expr: >-
+          increase(kestrel_record_dropped_files_total[10m]) > 0
+          or increase(kestrel_record_corrupt_files_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has lost a part of its order record"
       - alert: KestrelFeedDegraded
         expr: >-
           kestrel_feed_incomplete_messages > 0

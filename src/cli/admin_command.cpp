@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/split.hpp>
 
 #include "admin/actions/request_id.h"
+#include "cli/order_download.h"
 #include "cli/trade_download.h"
 #include "config/csv_reader.h"
 #include "config/whole_file.h"
@@ -124,6 +125,9 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {
     return admin::download_trades(*client, endpoint, values, options.download);
   }
+  if (std::holds_alternative<Endpoint::OrderPageHandler>(endpoint.handler)) {
+    return admin::download_orders(*client, endpoint, values, options.download.output_path);
+  }
   const auto upload = endpoint.kind == EndpointKind::kUpload ? read_upload(values) : std::string{};
   KESTREL_RETURN_IF_ERROR(upload);
   if (endpoint.kind != EndpointKind::kQuery) {
@@ -161,15 +165,17 @@ void add_endpoint_command(CLI::App& group_command, const Endpoint& endpoint) {
   for (const admin::Parameter& parameter : endpoint.parameters) {
     add_parameter(command, parameter, options->values);
   }
-  if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {
+  if (std::holds_alternative<Endpoint::JsonHandler>(endpoint.handler)) {
+    command.add_flag("--json", options->is_json, "Print the API's response");
+  } else {
     auto* output = command.add_option("--output", options->download.output_path,
                                       "File to write (default: standard output)");
-    command
-        .add_flag("--resume", options->download.should_resume,
-                  "Continue after the file's last whole row")
-        ->needs(output);
-  } else {
-    command.add_flag("--json", options->is_json, "Print the API's response");
+    if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {
+      command
+          .add_flag("--resume", options->download.should_resume,
+                    "Continue after the file's last whole row")
+          ->needs(output);
+    }
   }
   add_client_options(command, options->client);
   set_action(command, [&endpoint, options] { return run_endpoint(endpoint, *options); });

@@ -19,6 +19,8 @@
 #include "gateway/gateway.h"
 #include "io/node_runtime.h"
 #include "migrate/migration.h"
+#include "record/record_service.h"
+#include "record/reject_route.h"
 #include "recovery/generation_record.h"
 #include "sequencer/sequencer_node.h"
 
@@ -32,6 +34,7 @@ Result<> run_gateway(NodeRuntime& runtime) {
   runtime.get_event_loop().serve_clients(**server, *gateway);
   runtime.add_task_route("/drain", [&] { gateway->set_draining(true); });
   runtime.add_task_route("/undrain", [&] { gateway->set_draining(false); });
+  record::add_reject_route(runtime, gateway->get_rejects());
   return runtime.run(*gateway);
 }
 
@@ -62,9 +65,15 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
   std::jthread record_thread;
   std::unique_ptr<feed::FeedService> feed_service;
+  std::unique_ptr<record::RecordService> record_service;
   if constexpr (std::is_same_v<NodeType, EngineNode>) {
     add_delivery_route(runtime, *node);
     history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
+    if (node->get_replica().check_directory()) {
+      auto service = record::RecordService::start(runtime, **disk, node->get_replica());
+      KESTREL_RETURN_IF_ERROR(service);
+      record_service = std::move(*service);
+    }
     if (runtime.get_deployment().feed.is_enabled) {
       // A directory that the replica refuses must stay unchanged.
       auto service = node->get_replica().check_directory().and_then(

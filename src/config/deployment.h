@@ -28,6 +28,14 @@ enum class IdleMode : std::uint8_t { kSleep, kYield, kSpin };
 /// nodes; turn it on for polling nodes on one host. See journal/transport-system-calls.md.
 enum class TransportKind : std::uint8_t { kUdp, kSharedMemory };
 
+/// The order record. No node needs another's values.
+struct RecordConfig {
+  /// `cluster init` sets it. Without the key it is off, so that an upgrade does not fill a disk.
+  bool is_enabled = false;
+  std::uint64_t quota_bytes = std::uint64_t{256} << 30;  // Of each engine replica.
+  std::filesystem::path archive_directory = "archive";
+};
+
 struct HostConfig {
   std::string name;
   std::string address;  // IPv4, in dotted decimal. The host's nodes bind all their ports to it.
@@ -55,6 +63,7 @@ struct NodeConfig {
 struct Deployment {
   ClusterConfig cluster;
   FeedConfig feed;
+  RecordConfig record;
   std::vector<HostConfig> hosts;
   std::vector<NodeConfig> nodes;
   std::vector<int> background_cpus;      // For disk and HTTP threads. Empty means any CPU.

@@ -16,6 +16,7 @@ constexpr std::int64_t kSecretsVersion = 1;
 void visit_paths(Deployment& deployment, const std::function<void(fs::path&)>& visit) {
   visit(deployment.genesis_path);
   visit(deployment.secrets_path);
+  visit(deployment.record.archive_directory);
   for (NodeConfig& node : deployment.nodes) {
     visit(node.data_directory);
     if (!node.marker_path.empty()) {

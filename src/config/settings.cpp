@@ -117,6 +117,10 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("feed.retention_bytes", feed.retention_bytes, 1 << 20, kMaxBytes),
       bind_setting("feed.poll_interval", feed.poll_interval),
 
+      bind_setting("record.enabled", deployment.record.is_enabled),
+      bind_setting("record.quota_bytes", deployment.record.quota_bytes, 1 << 16, kMaxBytes),
+      bind_setting("record.archive_directory", deployment.record.archive_directory),
+
       bind_setting("gateway.gap_timeout", gateway.gap_timeout),
       bind_setting("gateway.hold_timeout", gateway.hold_timeout),
       bind_setting("gateway.overload_timeout", gateway.overload_timeout),

@@ -222,6 +222,18 @@ std::vector<const Order*> Engine::list_displayed_orders() const {
   return orders;
 }
 
+std::vector<OrderEvent> Engine::list_open_orders(AccountId account_id) const {
+  std::vector<OrderEvent> orders;
+  if (const AccountIndex account_index = accounts_.find_index(account_id);
+      account_index != kNoAccountIndex) {
+    for (OrderIndex index = orders_.get_account_orders(account_index).list.get_first();
+         index != kNoOrder; index = orders_.get_node(index).account_links.next) {
+      orders.push_back(describe_order(account_id, orders_.read_order(index)));
+    }
+  }
+  return orders;
+}
+
 Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {
   const AccountIndex index = accounts_.find_index(account_id);
   if (index == kNoAccountIndex) {

@@ -56,6 +56,10 @@ class Engine : public Service {
   }
   /// Returns the orders that the feed shows, in no particular order. No command is unfinished.
   [[nodiscard]] std::vector<const Order*> list_displayed_orders() const;
+  /// Returns the account's open orders, oldest first. No command is unfinished.
+  [[nodiscard]] std::vector<OrderEvent> list_open_orders(AccountId account_id) const;
+  [[nodiscard]] const MarketTable& get_market() const { return market_; }
+  void set_event_sink(const OrderEventSink* sink) { responses_.set_event_sink(sink); }
   /// Affects no result. See StepQueue.
   void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
 

@@ -6,21 +6,11 @@
 #include "channel/channel_table.h"
 #include "core/rule_version.h"
 #include "engine/account_table.h"
-#include "engine/order_store.h"
+#include "engine/order_events.h"
 #include "wire/order_messages.h"
 #include "wire/superseded_messages.h"
 
 namespace kestrel {
-
-/// What differs between the responses about accepted orders. See OrderResponse.
-struct OrderChange {
-  Outcome outcome{};
-  std::uint16_t code = 0;
-  Quantity quantity = 0;
-  std::uint32_t operand = 0;
-  Money released;
-  std::uint64_t reference = 0;
-};
 
 /// Tags each response with the account's current fence, routes it to that fence's gateway, and
 /// applies its release. Engine and gateway therefore subtract the same amounts from net_reserved.
@@ -34,6 +24,9 @@ class ResponseWriter {
     has_superseded_layout_ = version < RuleVersion::kRelease040;
   }
 
+  /// `sink` gets every change and rejection, also one that no gateway gets. Null ends that.
+  void set_event_sink(const OrderEventSink* sink) { event_sink_ = sink; }
+
   /// Most responses go to the gateway that sent the command, so its queue is looked up only once.
   /// The lookup also schedules the queue's transmission, so it lasts for one slice at most.
   void select_gateway(GatewayId gateway_id) {
@@ -46,6 +39,11 @@ class ResponseWriter {
   [[gnu::always_inline]] void write_change(EngineAccount& account, const Order& order,
                                            const OrderChange& change) {
     account.release_amount(is_buy(order.side), change.released);
+    if (event_sink_ != nullptr) [[unlikely]] {
+      report_change(*event_sink_, account.account_id, order,
+                    {change.outcome, change.code, change.quantity, change.operand, Money{},
+                     change.reference});
+    }
     MessageQueue* const queue =
         account.owner == source_gateway_ ? source_queue_ : find_queue(account.owner);
     if (queue == nullptr) [[unlikely]] {
@@ -84,6 +82,9 @@ class ResponseWriter {
   /// keep `request` in registers.
   [[gnu::noinline]] void write_refusal(GatewayId gateway_id, auto request,
                                        std::optional<RejectReason> reason = {}) {
+    if (event_sink_ != nullptr && reason) [[unlikely]] {
+      report_rejection(*event_sink_, request, *reason);
+    }
     OrderResponse response{.completed_request = request.type,
                            .epoch = request.epoch,
                            .account_id = request.account_id,
@@ -121,6 +122,7 @@ class ResponseWriter {
   ChannelTable& channels_;
   GatewayId source_gateway_ = kNoGateway;
   bool has_superseded_layout_ = false;
+  const OrderEventSink* event_sink_ = nullptr;
   MessageQueue* source_queue_ = nullptr;
   OrderResponse* last_response_ = nullptr;  // Valid until its queue gets another message.
 };

@@ -5,6 +5,8 @@
 
 #include "core/decimal.h"
 
+#include "wire/ouch.h"
+
 namespace kestrel::fix {
 namespace {
 
@@ -179,9 +181,9 @@ void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
       report.reason == CancelReason::kUser && !order.get_open_quantity_limit();
   const bool is_collared = report.reason == CancelReason::kReservePrice && order.terms.is_market();
   const char* reason_name =
-      is_collared
-          ? "market_collar"
-          : get_cancel_reason_name(is_disconnect_cancel ? CancelReason::kSystem : report.reason);
+      is_collared ? "market_collar"
+                  : ouch::get_cancel_reason_name(is_disconnect_cancel ? CancelReason::kSystem
+                                                                      : report.reason);
   const bool completes_reduction = report.reason == CancelReason::kUser &&
                                    order.has_pending_reduction() &&
                                    order.executed_quantity >= order.new_terms.quantity;

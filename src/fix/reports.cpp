@@ -210,30 +210,4 @@ std::string format_timestamp(WallTime time) {
   return fmt::format("{:%Y%m%d-%H:%M:%S}.{:03}", fmt::gmtime(offset / 1s), offset % 1s / 1ms);
 }
 
-const char* get_cancel_reason_name(CancelReason reason) {
-  switch (reason) {
-    case CancelReason::kUser:
-      return "user";
-    case CancelReason::kImmediateOrCancel:
-      return "immediate_or_cancel";
-    case CancelReason::kExpired:
-      return "expired";
-    case CancelReason::kSupervisory:
-      return "supervisory";
-    case CancelReason::kSystem:
-      return "system";
-    case CancelReason::kSelfTrade:
-      return "self_trade";
-    case CancelReason::kReservePrice:
-      return "reserve_price";
-    case CancelReason::kPriceBand:
-      return "price_band";
-    case CancelReason::kPostOnly:
-      return "post_only";
-    case CancelReason::kHalted:
-      return "halted";
-  }
-  return "unknown";
-}
-
 }  // namespace kestrel::fix

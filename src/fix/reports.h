@@ -72,6 +72,5 @@ void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message
 /// OUCH timestamps have no date. Returns the last time up to `bound` that has `timestamp`.
 [[nodiscard]] WallTime find_latest_time(ouch::Timestamp timestamp, WallTime bound);
 [[nodiscard]] std::string format_timestamp(WallTime time);
-[[nodiscard]] const char* get_cancel_reason_name(CancelReason reason);
 
 }  // namespace kestrel::fix

@@ -48,6 +48,8 @@ class Gateway final : public Node,
   /// See SessionTable::set_draining.
   void set_draining(bool is_draining);
 
+  [[nodiscard]] gateway::RejectLog& get_rejects() { return sessions_.get_rejects(); }
+
   // These let the simulator read each request in the call that queues it on a channel.
   [[nodiscard]] const ChannelClient& get_sequencer_channel() const { return sequencer_; }
   [[nodiscard]] std::span<const gateway::EngineLink> get_engines() const { return engines_; }

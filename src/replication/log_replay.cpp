@@ -13,18 +13,6 @@ namespace {
 
 using IndexPredicate = std::function<bool(std::uint64_t)>;
 
-Result<> apply_entry(StateMachine& state_machine, const LogCursor& previous,
-                     const LogCursor& cursor, const StoredEntry& entry) {
-  const Result<> result =
-      entry.is_command() ? state_machine.apply_command(cursor.get_command(entry), cursor.get_time())
-                         : apply_control_entry(state_machine, previous, cursor);
-  while (state_machine.get_application().has_unfinished_command()) {
-    state_machine.get_application().resume_command();
-  }
-  return result.map_error(
-      [&](const Error& cause) { return describe_unapplied_entry(cursor.index, cause); });
-}
-
 /// Returns the end of the entries after `checkpoint`, and applies them if there is a state machine.
 Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
                              StateMachine* state_machine, const IndexPredicate& should_apply) {
@@ -50,7 +38,7 @@ Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
         return end;
       }
       if (state_machine != nullptr) {
-        KESTREL_RETURN_IF_ERROR(apply_entry(*state_machine, end, cursor, *entry));
+        KESTREL_RETURN_IF_ERROR(replay_entry(*state_machine, end, cursor, *entry));
       }
       end = cursor;
     }
@@ -76,6 +64,18 @@ Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_mach
 }
 
 }  // namespace
+
+Result<> replay_entry(StateMachine& state_machine, const LogCursor& previous,
+                      const LogCursor& cursor, const StoredEntry& entry) {
+  const Result<> result =
+      entry.is_command() ? state_machine.apply_command(cursor.get_command(entry), cursor.get_time())
+                         : apply_control_entry(state_machine, previous, cursor);
+  while (state_machine.get_application().has_unfinished_command()) {
+    state_machine.get_application().resume_command();
+  }
+  return result.map_error(
+      [&](const Error& cause) { return describe_unapplied_entry(cursor.index, cause); });
+}
 
 Result<LogCursor> find_last_stored_cursor(DiskReader& disk) {
   return follow_stored_state(disk, nullptr, {}, UINT64_MAX);

@@ -15,6 +15,10 @@ namespace kestrel {
 /// Returns the lowest `max_checkpoint_index` with which a replay still reaches that position.
 [[nodiscard]] Result<std::uint64_t> find_oldest_replay_index(DiskReader& disk);
 
+/// Applies all of `entry`, which lies between `previous` and `cursor`.
+[[nodiscard]] Result<> replay_entry(StateMachine& state_machine, const LogCursor& previous,
+                                    const LogCursor& cursor, const StoredEntry& entry);
+
 /// Leaves `state_machine` with no unfinished command. If `should_apply` is
 /// set, the replay ends before the first index that it refuses.
 [[nodiscard]] Result<> replay_stored_log(

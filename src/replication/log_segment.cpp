@@ -54,7 +54,7 @@ Result<> remove_segments_through(Disk& disk, std::uint64_t index) {
   for (std::size_t next = 1; next < first_indexes->size() && (*first_indexes)[next] <= index + 1;
        ++next) {
     KESTREL_RETURN_IF_ERROR(
-        disk.unlink_file(kSegmentNames.format_name((*first_indexes)[next - 1])));
+        disk.retire_file(kSegmentNames.format_name((*first_indexes)[next - 1])));
   }
   return {};
 }

@@ -20,7 +20,7 @@ inline constexpr FileNamePattern kSegmentNames{"log", "entries"};
                                                     const LogCursor& cursor,
                                                     std::uint64_t end_offset);
 
-/// Removes the segments that hold only entries through `index`, oldest first.
+/// Retires the segments that hold only entries through `index`, oldest first.
 [[nodiscard]] Result<> remove_segments_through(Disk& disk, std::uint64_t index);
 /// Removes the segments that start after entry `index`, newest first.
 [[nodiscard]] Result<> remove_segments_from(Disk& disk, std::uint64_t index);

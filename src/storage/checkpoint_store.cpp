@@ -16,7 +16,9 @@ Result<> remove_other_checkpoints(Disk& disk, const std::string& name, std::uint
   KESTREL_RETURN_IF_ERROR(indexes);
   for (const std::uint64_t file_index : *indexes) {
     if (file_index != index && file_index != fallback_index) {
-      KESTREL_RETURN_IF_ERROR(disk.unlink_file(make_pattern(name).format_name(file_index)));
+      const std::string file_name = make_pattern(name).format_name(file_index);
+      KESTREL_RETURN_IF_ERROR(file_index < index ? disk.retire_file(file_name)
+                                                 : disk.unlink_file(file_name));
     }
   }
   return {};

@@ -103,7 +103,16 @@ class Disk : public DiskReader {
   /// Maps the node's marker, which is created or extended to at least `min_size` bytes.
   [[nodiscard]] virtual Result<MarkerPointer> map_marker(std::size_t min_size) = 0;
 
+  /// Disposes of a checkpoint or of committed entries that the node no longer needs.
+  [[nodiscard]] Result<> retire_file(const std::string& name) {
+    return retire_handler_ && retire_handler_(name) ? Result<>{} : unlink_file(name);
+  }
+
   // Only the event loop calls the rest.
+  /// `handler` returns whether it has moved the file away. Set it before the first task.
+  void set_retire_handler(std::function<bool(const std::string& name)> handler) {
+    retire_handler_ = std::move(handler);
+  }
   /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead, kLogRead and
   /// kJournal it starts at once. On the others it starts within 40 ms, and costs the caller no
   /// system call.
@@ -120,6 +129,7 @@ class Disk : public DiskReader {
   [[nodiscard]] const std::optional<Error>& get_exit_error() const { return exit_error_; }
 
  private:
+  std::function<bool(const std::string&)> retire_handler_;
   std::optional<Error> exit_error_;
 };
 

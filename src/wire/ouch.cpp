@@ -80,6 +80,32 @@ const char* get_error_message(DecodeError error) {
   return "unknown OUCH error";
 }
 
+const char* get_cancel_reason_name(CancelReason reason) {
+  switch (reason) {
+    case CancelReason::kUser:
+      return "user";
+    case CancelReason::kImmediateOrCancel:
+      return "immediate_or_cancel";
+    case CancelReason::kExpired:
+      return "expired";
+    case CancelReason::kSupervisory:
+      return "supervisory";
+    case CancelReason::kSystem:
+      return "system";
+    case CancelReason::kSelfTrade:
+      return "self_trade";
+    case CancelReason::kReservePrice:
+      return "reserve_price";
+    case CancelReason::kPriceBand:
+      return "price_band";
+    case CancelReason::kPostOnly:
+      return "post_only";
+    case CancelReason::kHalted:
+      return "halted";
+  }
+  return "unknown";
+}
+
 const char* get_reject_reason_name(RejectReason reason) {
   switch (reason) {
     case RejectReason::kMarketClosed:

@@ -26,6 +26,7 @@ using DecodeResult = tl::expected<Value, DecodeError>;
 
 /// Returns a snake_case name such as "insufficient_balance", or "unknown".
 [[nodiscard]] const char* get_reject_reason_name(RejectReason reason);
+[[nodiscard]] const char* get_cancel_reason_name(CancelReason reason);
 
 template <typename Message>
 concept ReportMessage = requires(Message message) { message.timestamp; };

@@ -66,6 +66,11 @@ def erase_reports(events, predicate):
         event["message"] = b"S".ljust(10).hex()
 
 
+def erase_order_rows(events, name):
+    [event] = select_events(events, "orders")
+    event["rows"] = [row for row in event["rows"] if row["event"] != name]
+
+
 def accept_rejected_orders(events, *reasons):
     requests = {(event["session"], event["request"]["account_index"],
                  event["request"]["order_id"]): event["request"]
@@ -337,6 +342,9 @@ MUTATIONS = {
     "first_replica_leads_again":
         lambda events: events.append({"type": "leaders", "backup_names": ["sequencer-0"]}),
     "answered_action_is_audited": lambda events: change_events(events, "audit_record", outcomes=[]),
+    "order_export_has_every_report order_export_has_no_hole":
+        lambda events: erase_order_rows(events, "accepted"),
+    "order_export_equals_trade_export": lambda events: erase_order_rows(events, "executed"),
     "account_was_probed": lambda events: change_events(events, "probe", type="ignored"),
 }
 

@@ -55,6 +55,20 @@ tests:
           - exp_labels: {severity: critical, node: sequencer-1}
             exp_annotations: {summary: sequencer-1 has under 10% or under two hours of disk space left}
 
+  - name: one order record is filling, and another is turned off
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_record_bytes{node="engine-0-0"}', values: 70 81}
+      - {series: 'kestrel_record_limit_bytes{node="engine-0-0"}', values: 100 100}
+      - {series: 'kestrel_record_bytes{node="engine-0-1"}', values: 5 5}
+      - {series: 'kestrel_record_limit_bytes{node="engine-0-1"}', values: 0 0}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: KestrelOrderRecordFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, node: engine-0-0}
+            exp_annotations: {summary: "engine-0-0 has used 80% of its order record's limit; archive a day"}
+
   - name: one replica has copied its feed from its peers, and another has not
     interval: 1m
     input_series:

@@ -67,7 +67,9 @@ bool ActionAttempt::record_attempt() {
     if (endpoint_.is_kill_switch()) {
       key_.date = {};  // A kill is never refused as expired, so its id must never expire.
     }
-    set_attempt_identity(record_, key_, submission_.batch);
+    if (!submission_.batch.empty()) {
+      set_attempt_identity(record_, key_, submission_.batch);
+    }
     set_account_ranges(record_, submission_.batch);
     append_record(&ActionAttempt::check_attempt_record);
     if (endpoint_.is_kill_switch()) {
@@ -84,7 +86,9 @@ bool ActionAttempt::check_attempt_record() {
   if (!status) {
     return false;
   }
-  if (*status) {
+  if (*status && submission_.batch.empty()) {
+    record_outcome();
+  } else if (*status) {
     begin_submission();
   } else {
     result_ = make_audit_error(status->error());
@@ -146,7 +150,9 @@ bool ActionAttempt::check_outcome_record() {
 // After kOutcomeUnknown the client repeats the request, which then waits again.
 bool ActionAttempt::check_completion() {
   const ApiResult<bool> is_complete = submission_.check_completion(*call_, *result_);
-  if (!is_complete.value_or(false)) {
+  if (!is_complete && submission_.batch.empty()) {
+    result_ = tl::unexpected{is_complete.error()};
+  } else if (!is_complete.value_or(false)) {
     if (!has_timed_out()) {
       return false;
     }

@@ -23,6 +23,7 @@ inline constexpr ErrorKind kUnknownInstrument{404, "unknown_instrument"};
 inline constexpr ErrorKind kUnknownLogin{404, "unknown_login"};
 inline constexpr ErrorKind kUnknownFirm{404, "unknown_firm"};
 inline constexpr ErrorKind kHistoryMismatch{409, "history_mismatch"};
+inline constexpr ErrorKind kArchiveFailed{409, "archive_failed"};
 inline constexpr ErrorKind kNotRetained{410, "not_retained"};
 inline constexpr ErrorKind kUnavailable{503, "unavailable"};
 inline constexpr ErrorKind kOutcomeUnknown{504, "outcome_unknown"};

@@ -136,6 +136,16 @@ HttpResponse make_response(TradePage page) {
                       {kPositionHeader, std::move(page.position)}}};
 }
 
+HttpResponse make_response(OrderPage page) {
+  HttpResponse response{.body = std::move(page.rows),
+                        .headers = {{"Content-Type", page.content_type},
+                                    {kCursorHeader, page.cursor},
+                                    {kAtEndHeader, page.is_at_end ? "true" : "false"},
+                                    {kWarningHeader, page.warning}}};
+  std::erase_if(response.headers, [](const auto& header) { return header.second.empty(); });
+  return response;
+}
+
 HttpResponse make_response(const ApiError& error) {
   static_assert(kDeferred.http_status == HttpResponse::kDeferredStatus);
   Json body{{"error", error.message}};

@@ -54,7 +54,7 @@ class Call : public Arguments {
 
   /// Has `batch` submitted once the handler returns. Returns {request_id, sequence, duplicate}, to
   /// which the handler can add. The sequencer's reply sets the last two, or replaces it by an
-  /// error.
+  /// error. An action with an empty batch is only audited, and its completion check does its work.
   [[nodiscard]] ApiResult<Json> submit_batch(std::vector<AdminRequest> batch,
                                              Submission::SubjectFormatter format_subject);
   [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,

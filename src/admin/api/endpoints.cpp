@@ -2,6 +2,7 @@
 
 #include "admin/access/operator_endpoints.h"
 #include "admin/api/handlers.h"
+#include "admin/api/order_endpoints.h"
 #include "admin/api/trading_endpoints.h"
 #include "admin/queries/trade_formatter.h"
 #include "config/reference_csv.h"
@@ -401,6 +402,8 @@ std::vector<EndpointGroup> make_endpoint_groups() {
        add_trading_endpoints(make_market_endpoints(), /*is_market=*/true)},
       {"day", "End and start trading days", make_day_endpoints()},
       {"action", "Order actions that are delayed or retried", {make_action_time_endpoint()}},
+      {"orders", "List open and rejected orders, and export the order record",
+       make_order_endpoints()},
       {"trades", "Export the trade journal", {make_export_endpoint()}},
       {"audit", "Read the record of administrative actions", {make_audit_endpoint()}},
       {"node", "Show nodes as an admin node sees them", {make_node_endpoint()}},

@@ -22,6 +22,18 @@ inline constexpr const char* kLastSequenceHeader = "Kestrel-Last-Sequence";
 inline constexpr const char* kEndSequenceHeader = "Kestrel-End-Sequence";
 inline constexpr const char* kPositionHeader = "Kestrel-Position";
 
+/// A part of the order export.
+struct OrderPage {
+  std::string rows;
+  const char* content_type = "";
+  std::string cursor;      // For the next page. Empty in the last one.
+  bool is_at_end = false;  // The next page has only events that are yet to happen.
+  std::string warning;     // With `follow`: why an engine's events are delayed.
+};
+inline constexpr const char* kCursorHeader = "Kestrel-Cursor";
+inline constexpr const char* kAtEndHeader = "Kestrel-At-End";
+inline constexpr const char* kWarningHeader = "Kestrel-Warning";
+
 inline constexpr std::size_t kMaxUploadBytes = 16 << 20;
 
 enum class EndpointKind : std::uint8_t {
@@ -35,12 +47,13 @@ enum class EndpointKind : std::uint8_t {
 struct Endpoint {
   using JsonHandler = ApiResult<Json> (*)(Call&);
   using PageHandler = ApiResult<TradePage> (*)(Call&);
+  using OrderPageHandler = ApiResult<OrderPage> (*)(Call&);
 
   std::string name;
   const char* help = "";
   EndpointKind kind{};
   Permission permission;
-  std::variant<JsonHandler, PageHandler> handler;
+  std::variant<JsonHandler, PageHandler, OrderPageHandler> handler;
   std::vector<Parameter> parameters;
   std::string group_name;
 

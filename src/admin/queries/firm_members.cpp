@@ -4,6 +4,20 @@
 
 namespace kestrel::admin {
 
+ApiResult<> check_firm_argument(Call& call) {
+  const auto firm_id = call.resolve_firm();
+  KESTREL_RETURN_IF_ERROR(firm_id);
+  if (*firm_id == kAllFirms || !call.find_value<AccountId>("account_id")) {
+    return {};
+  }
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  return snapshot->ledger.firm_id == *firm_id
+             ? ApiResult<>{}
+             : make_api_error(kInvalidArgument, "account {} does not belong to firm {}",
+                              call.get_account_id(), trim_text(call.get_value<FirmName>("firm")));
+}
+
 ApiResult<FirmMembers::Pointer> FirmMembers::fetch(Call& call) {
   if (!call.find_value<FirmName>("firm")) {
     return nullptr;

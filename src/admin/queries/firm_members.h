@@ -13,6 +13,9 @@ namespace kestrel::admin {
 
 class Call;
 
+/// Fails for an unknown "firm", and for an "account_id" of another firm.
+[[nodiscard]] ApiResult<> check_firm_argument(Call& call);
+
 /// The accounts of one firm.
 struct FirmMembers {
   using Pointer = std::shared_ptr<const FirmMembers>;

@@ -56,21 +56,6 @@ ApiResult<SequenceRange> find_generation_rest(const Genesis& genesis, Sequence a
   return SequenceRange{after, kMaxSequence};
 }
 
-/// Fails for an unknown "firm", and for an "account_id" of another firm.
-ApiResult<> check_firm_argument(Call& call) {
-  const auto firm_id = call.resolve_firm();
-  KESTREL_RETURN_IF_ERROR(firm_id);
-  if (*firm_id == kAllFirms || !call.find_value<AccountId>("account_id")) {
-    return {};
-  }
-  const auto snapshot = call.fetch_ledger();
-  KESTREL_RETURN_IF_ERROR(snapshot);
-  return snapshot->ledger.firm_id == *firm_id
-             ? ApiResult<>{}
-             : make_api_error(kInvalidArgument, "account {} does not belong to firm {}",
-                              call.get_account_id(), trim_text(call.get_value<FirmName>("firm")));
-}
-
 ApiResult<StreamPosition> parse_position(std::string_view text) {
   const std::size_t separator = std::min(text.find('-'), text.size());
   const auto sequence = parse_unsigned(text.substr(0, separator));

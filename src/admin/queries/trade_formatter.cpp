@@ -4,6 +4,7 @@
 
 #include <iomanip>
 #include <sstream>
+#include <utility>
 
 #include "admin/event_json.h"
 
@@ -11,6 +12,8 @@ namespace kestrel::admin {
 namespace {
 
 constexpr std::size_t kMaxRowSize = 512;  // The fields' widest values need about 300 bytes.
+
+}  // namespace
 
 std::string escape_csv_cell(std::string text) {
   // The apostrophe keeps a spreadsheet from evaluating the cell. Readers remove a leading one.
@@ -23,7 +26,16 @@ std::string escape_csv_cell(std::string text) {
   return (std::ostringstream{} << std::quoted(text, '"', '"')).str();
 }
 
-}  // namespace
+std::string_view TimeFormatter::format_time(WallTime time) {
+  constexpr std::size_t kFractionSize = 10;  // Nine digits and "Z".
+  const auto second = std::chrono::floor<std::chrono::seconds>(time);
+  if (std::exchange(second_, second) != second) {
+    text_ = kestrel::format_time(second);
+  }
+  fmt::format_to(text_.data() + text_.size() - kFractionSize, FMT_COMPILE("{:09}"),
+                 (time - second).count());
+  return text_;
+}
 
 TradeFormatter::TradeFormatter(TradeFormat format, std::span<const Instrument> instruments)
     : format_{format} {
@@ -36,37 +48,26 @@ TradeFormatter::TradeFormatter(TradeFormat format, std::span<const Instrument> i
 
 void TradeFormatter::append_row(const StreamEvent& event, std::string& rows) {
   const auto report = event.get_body<TradeReport>();
-  const auto second = std::chrono::floor<std::chrono::seconds>(report.time);
   const auto price = to_underlying(report.price);
   const auto append_fields = [&](const auto& pattern) {
     std::array<char, kMaxRowSize> row;
-    const char* end =
-        fmt::format_to(row.data(), pattern, to_underlying(event.sequence), format_second(second),
-                       (report.time - second).count(), to_underlying(event.account_id),
-                       to_underlying(report.order_id),
-                       std::string_view{escaped_symbols_.at(to_underlying(report.instrument_id))},
-                       get_side_name(report.side), report.quantity, price / kUnitsPerCurrency,
-                       price % kUnitsPerCurrency, get_liquidity_name(report.liquidity),
-                       to_underlying(report.match_number));
+    const char* end = fmt::format_to(
+        row.data(), pattern, to_underlying(event.sequence), times_.format_time(report.time),
+        to_underlying(event.account_id), to_underlying(report.order_id),
+        std::string_view{escaped_symbols_.at(to_underlying(report.instrument_id))},
+        get_side_name(report.side), report.quantity, price / kUnitsPerCurrency,
+        price % kUnitsPerCurrency, get_liquidity_name(report.liquidity),
+        to_underlying(report.match_number));
     rows.append(row.data(), end - row.data());
   };
   if (format_ == TradeFormat::kCsv) {
-    append_fields(FMT_COMPILE("{},{}.{:09}Z,{},{},{},{},{},{}.{:04},{},{}\n"));
+    append_fields(FMT_COMPILE("{},{},{},{},{},{},{},{}.{:04},{},{}\n"));
   } else {
-    append_fields(FMT_COMPILE(R"({{"sequence":{},"time":"{}.{:09}Z","account_id":{},"order_id":{},)"
+    append_fields(FMT_COMPILE(R"({{"sequence":{},"time":"{}","account_id":{},"order_id":{},)"
                               R"("symbol":{},"side":"{}","quantity":{},"price":"{}.{:04}",)"
                               R"("liquidity":"{}","match_number":"{}"}})"
                               "\n"));
   }
-}
-
-std::string_view TradeFormatter::format_second(std::chrono::sys_seconds second) {
-  if (second != cached_second_) {
-    cached_second_ = second;
-    cached_second_text_ = format_time(second);
-    cached_second_text_.resize(cached_second_text_.find('.'));
-  }
-  return cached_second_text_;
 }
 
 }  // namespace kestrel::admin

@@ -16,6 +16,20 @@ inline constexpr std::string_view kTradeCsvHeader =
 /// Precedes the sequence in each JSON row.
 inline constexpr std::string_view kTradeJsonPrefix = R"({"sequence":)";
 
+/// Quotes `text` if necessary, and keeps a spreadsheet from evaluating it.
+[[nodiscard]] std::string escape_csv_cell(std::string text);
+
+/// As format_time, but faster for times in the same second.
+class TimeFormatter {
+ public:
+  /// The result is valid until the next call.
+  [[nodiscard]] std::string_view format_time(WallTime time);
+
+ private:
+  std::chrono::sys_seconds second_ = std::chrono::sys_seconds::min();
+  std::string text_;
+};
+
 /// Writes trade reports as text, faster than the exchange can produce them.
 class TradeFormatter {
  public:
@@ -25,12 +39,9 @@ class TradeFormatter {
   void append_row(const StreamEvent& event, std::string& rows);
 
  private:
-  std::string_view format_second(std::chrono::sys_seconds second);
-
   TradeFormat format_;
   std::vector<std::string> escaped_symbols_;  // Indexed by InstrumentId.
-  std::chrono::sys_seconds cached_second_ = std::chrono::sys_seconds::min();
-  std::string cached_second_text_;
+  TimeFormatter times_;
 };
 
 }  // namespace kestrel::admin

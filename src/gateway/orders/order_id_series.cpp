@@ -6,9 +6,14 @@ namespace {
 ClientReport make_reject(const ClientRequest& request, RejectReason reason,
                          const AccountContext& context) {
   return {.type = ReportType::kRejected,
+          .side = request.side,
+          .policy = request.policy,
           .code = to_underlying(reason),
           .time = context.now.wall,
           .order_id = request.order_id,
+          .quantity = request.quantity,
+          .price = request.price,
+          .symbol = request.symbol,
           .reference = to_underlying(context.stream.get_applied_sequence()),
           .attributes = request.attributes};
 }

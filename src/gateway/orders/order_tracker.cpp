@@ -576,6 +576,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
     case Outcome::kRejected:
     case Outcome::kIgnored:
       report.type = ReportType::kRejected;
+      report.quantity = order.open_quantity;
       has_report = message.outcome == Outcome::kRejected && !is_reduction_answer;
       order.open_quantity = is_reduction_answer ? order.open_quantity : 0;
       break;

@@ -178,16 +178,30 @@ void Session::on_resume(InputPosition input_position) {
 }
 
 void Session::reject_request(const auto& request, RejectReason reason) {
-  ouch::Rejected report{.timestamp = ouch::to_timestamp(context_.now.wall),
-                        .reason = reason,
-                        .account_index = request.account_index};
+  ClientReport report{.type = ReportType::kRejected,
+                      .account_index = request.account_index,
+                      .code = to_underlying(reason),
+                      .time = context_.now.wall,
+                      .attributes = {ouch::kBlankClientOrderId}};
   if constexpr (requires { request.order_id; }) {
     report.order_id = request.order_id;
   }
   if constexpr (requires { request.client_order_id; }) {
-    report.client_order_id = request.client_order_id;
+    report.attributes.client_order_id = request.client_order_id;
   }
-  send_report(report);
+  record_reject(report);
+  send_report(make_rejected(report));
+}
+
+// A request for an account that the login lacks counts for its first account.
+[[gnu::noinline]] void Session::record_reject(const ClientReport& report) {
+  if (!account_ids_.empty()) {
+    context_.rejects.add_reject(
+        account_ids_[report.account_index < account_ids_.size() ? report.account_index : 0],
+        {report.time, report.order_id, report.quantity, report.price,
+         static_cast<RejectReason>(report.code), report.side, report.policy, report.symbol,
+         username, report.attributes.client_order_id});
+  }
 }
 
 // A reject would be wrong for a resend, and after the start of day it would name a new order.
@@ -448,6 +462,7 @@ inline void Session::encode_report(const ClientReport& report) {
     case ReportType::kCanceled:
       return send_report(make_canceled(report));
     case ReportType::kRejected:
+      record_reject(report);
       return send_report(make_rejected(report));
     case ReportType::kMassCanceled:
       return send_report(make_mass_cancel_response(report));
@@ -513,6 +528,7 @@ void Session::open_accounts(const AccountIndexSet& excluded_indexes) {
       ++recovering_count_;
     }
     const AccountId account_id = login.account_ids[index];
+    account_ids_.push_back(account_id);
     const auto account_index = static_cast<std::uint8_t>(index);
     if (excluded_indexes[index]) {
       slot.account = &context_.accounts.open_moved_account(account_id, {this, account_index});

@@ -10,6 +10,7 @@
 #include "gateway/account_port.h"
 #include "gateway/day/market_day.h"
 #include "gateway/session/plain_recovery.h"
+#include "gateway/session/reject_log.h"
 #include "gateway/session/report_log.h"
 #include "gateway/work_list.h"
 #include "stream/client/barrier_client.h"
@@ -42,6 +43,7 @@ struct SessionContext {
   ConnectionTransport& transport;
   WorkList<Session, DirtyTag>& dirty_sessions;
   ReportMemory& report_memory;
+  RejectLog& rejects;
   std::size_t window_bytes = 0;
 };
 
@@ -181,6 +183,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void discard_recovery(Slot& slot);
   void continue_replays();
 
+  void record_reject(const ClientReport& report);
   void encode_report(const ClientReport& report);
   void send_report(const auto& report);
 
@@ -198,6 +201,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   std::vector<Slot> slots_;                    // Indexed by UserRefIdx.
   std::vector<std::uint8_t> waiting_indexes_;  // Of the replays that wait for output capacity.
   const char* abort_cause_ = nullptr;
+  std::vector<AccountId> account_ids_;  // Of the slots.
   LoginTerms terms_;
   ByteBuffer grant_packets_;  // Until Login Accepted.
   std::vector<ouch::AccountQuery> deferred_queries_;

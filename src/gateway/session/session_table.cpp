@@ -56,6 +56,7 @@ Session* SessionTable::start_session(const PendingLogin& login, const Login& cre
                                context_.transport,
                                dirty_sessions_,
                                report_memory_,
+                               rejects_,
                                context_.config.gateway.resume_window_bytes};
   const auto [entry, is_new] = sessions_.try_emplace(name, context, name, credentials.credential);
   KESTREL_ASSERT(is_new, "session number {} is in use", session_number_);

@@ -55,6 +55,8 @@ class SessionTable {
   }
   [[nodiscard]] bool has_pending_logouts() const { return !pending_logouts_.is_empty(); }
 
+  [[nodiscard]] RejectLog& get_rejects() { return rejects_; }
+
   void run_timers();
   /// Excludes a pause of this process from the resume windows.
   void skip_pause(Duration duration);
@@ -96,6 +98,7 @@ class SessionTable {
   Metric& session_count_;
   Metric& resume_count_;
   Metric& slow_reader_count_;
+  RejectLog rejects_;
 };
 
 }  // namespace kestrel::gateway

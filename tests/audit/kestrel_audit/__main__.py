@@ -126,6 +126,7 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
         list(executor.map(workload.settle_account, [*single_logins, workload.idle_login]))
         list(executor.map(lambda account: desk.export_trades(account, workload.start_sequence),
                           workload.account_ids))
+        desk.export_orders(workload.firm_name)
         list(executor.map(desk.export_audit_record, workload.account_ids))
         market.settle_accounts()
     if not arguments.config:

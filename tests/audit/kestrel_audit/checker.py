@@ -1,7 +1,7 @@
 """Runs every check on a record."""
 
 from . import (balance_checks, cancel_checks, control_checks, login_checks, market_checks,
-               order_checks, ownership_checks, recovery_checks)
+               order_checks, ownership_checks, record_checks, recovery_checks)
 from .history import History
 from .record import Event
 
@@ -26,6 +26,7 @@ ACCOUNT_CHECKS = [
     ownership_checks.check_kill_switch,
     ownership_checks.check_acked_orders_survive,
     ownership_checks.check_unrestated_orders,
+    record_checks.check_order_export,
     recovery_checks.check_restated_order,
     recovery_checks.check_plain_executions,
     recovery_checks.check_next_order_ids,

@@ -116,6 +116,7 @@ class Account:
         default_factory=lambda: defaultdict(list))
     trades: list[Trade] = field(default_factory=list)
     order_trades: dict[int, list[Trade]] = field(default_factory=lambda: defaultdict(list))
+    order_rows: list[dict[str, str]] = field(default_factory=list)  # Of the order export.
     actions: list[Action] = field(default_factory=list)
     band_changes: list[Action] = field(default_factory=list)
     firm_changes: list[Action] = field(default_factory=list)  # Suspensions and reinstatements.
@@ -331,6 +332,10 @@ class History:
             if trade.is_taker:
                 self.taker_send_indexes[trade.match_number] = account.send_indexes.get(
                     trade.order_id, 0)
+
+    def _on_orders(self, index: int, event: Event) -> None:
+        for row in event["rows"]:
+            self.accounts[int(row["account_id"])].order_rows.append(row)
 
     def _on_probe(self, index: int, event: Event) -> None:
         self.accounts[event["account_id"]].probe_order_ids[event["address"]] = event["order_ids"]

@@ -114,6 +114,11 @@ class RiskDesk:
             (record["request_id"], record["sequence"]) for record in json.loads(text)["records"]
             if record["outcome"] != "unknown"])
 
+    def export_orders(self, firm_name: str) -> None:
+        text = self._cluster.run_command("orders", "export", "--config", self._cluster.directory,
+                                         "--firm", firm_name)
+        self._recorder.add_event("orders", rows=list(csv.DictReader(text.splitlines())))
+
     def export_trades(self, account_id: int, after_sequence: int) -> None:
         text = self._cluster.run_command("trades", "export", "--config", self._cluster.directory,
                                          "--account-id", account_id, "--after", after_sequence)

@@ -78,6 +78,10 @@ class RiskDesk:
         text = self.run_command("trades export", *arguments).stdout
         return list(csv.DictReader(io.StringIO(text)))
 
+    def export_orders(self, *arguments):
+        text = self.run_command("orders export", *arguments).stdout
+        return list(csv.DictReader(io.StringIO(text)))
+
     def _make_arguments(self, command, arguments):
         timeout = [] if "--timeout" in command else [f"--timeout={TIMEOUT_SECONDS}"]
         config = [] if self.token else [f"--config={self._cluster.directory}"]

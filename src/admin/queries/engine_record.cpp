@@ -1,0 +1,123 @@
+#include "admin/queries/engine_record.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "io/http_client.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kIndexTimeout = 3s;
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+ApiResult<std::uint64_t> EngineRecord::fetch_current_index() {
+  ReadIndex read_index;
+  const MonotonicTime deadline = read_clocks().monotonic + kIndexTimeout;
+  for (Statuses statuses; read_clocks().monotonic < deadline;
+       std::this_thread::sleep_for(kPollInterval)) {
+    statuses = fetch_statuses(/*should_confirm_leader=*/true);
+    for (const std::optional<RecordStatus>& status : statuses) {
+      read_index.add_progress(status.value_or(RecordStatus{}).leader);
+    }
+    std::uint64_t index = kNoLastIndex;
+    for (const std::optional<RecordStatus>& status : statuses) {
+      if (status && read_index.is_reached(status->readable_index)) {
+        index = std::min(index, status->readable_index);
+      }
+    }
+    if (index != kNoLastIndex) {
+      select_standby(statuses);
+      return index;
+    }
+  }
+  return make_api_error(
+      kUnavailable, "engine {} {}", engine_id_,
+      read_index.is_confirmed() ? "has not synced its newest orders to a disk" : "has no leader");
+}
+
+ApiResult<std::uint64_t> EngineRecord::fetch_readable_index() {
+  auto status = fetch_status(replica_index_, /*should_confirm_leader=*/false);
+  if (!status || !status->is_serving) {
+    const Statuses statuses = fetch_statuses(/*should_confirm_leader=*/false);
+    select_standby(statuses);
+    status = statuses[replica_index_];
+  }
+  if (!status || !status->is_serving) {
+    return make_api_error(kUnavailable, "no replica of engine {} serves", engine_id_);
+  }
+  return status->readable_index;
+}
+
+ApiResult<EngineRecord::EventPage> EngineRecord::fetch_page(
+    const char* path, const RecordQuery& query, const std::vector<AccountId>& account_ids) {
+  const std::string body = encode_record_body(query, account_ids);
+  RecordPage gap{.next_position = {kNoLastIndex}, .status = PageStatus::kMissing};
+  std::vector<std::string> errors;
+  for (std::uint8_t count = 0; count < kReplicaCount;
+       ++count, replica_index_ = (replica_index_ + 1) % kReplicaCount) {
+    auto page = call_replica<RecordPage, OrderEvent>(replica_index_, path, body);
+    if (!page) {
+      errors.push_back(page.error().message);
+    } else if (page->header.status != PageStatus::kMissing) {
+      return std::move(*page);
+    } else {
+      gap.gap_time = std::max(gap.gap_time, page->header.gap_time);
+      if (page->header.next_position <= gap.next_position) {
+        gap.next_position = page->header.next_position;
+        gap.next_time = page->header.next_time;
+      }
+    }
+  }
+  if (!errors.empty()) {
+    return make_api_error(kUnavailable, "no replica of engine {} that answers has entry {}: {}",
+                          engine_id_, query.position.index, fmt::join(errors, "; "));
+  }
+  return EventPage{gap};
+}
+
+Result<std::string> EngineRecord::send_request(std::uint8_t replica_index,
+                                               const std::string& target, const std::string& body,
+                                               Duration timeout) const {
+  const NodeConfig* const node = deployment_.find_node(get_node_id(replica_index));
+  if (node == nullptr) {
+    return make_error("the config lacks {}", format_node_name(get_node_id(replica_index)));
+  }
+  return send_node_request(
+      deployment_, *node, {body.empty() ? "GET" : "POST", target, body, "application/octet-stream"},
+      timeout);
+}
+
+std::optional<RecordStatus> EngineRecord::fetch_status(std::uint8_t replica_index,
+                                                       bool should_confirm_leader) const {
+  const std::string target =
+      fmt::format("{}{}", kRecordStatusPath, should_confirm_leader ? "?confirm=1" : "");
+  const auto body =
+      call_replica<RecordStatus, AccountId>(replica_index, target, {}, kStatusTimeout);
+  return body ? std::optional{body->header} : std::nullopt;
+}
+
+EngineRecord::Statuses EngineRecord::fetch_statuses(bool should_confirm_leader) const {
+  Statuses statuses;
+  std::ranges::copy(map_in_parallel(kReplicaCount,
+                                    [&](std::size_t index) {
+                                      return fetch_status(index, should_confirm_leader);
+                                    }),
+                    statuses.begin());
+  return statuses;
+}
+
+void EngineRecord::select_standby(const Statuses& statuses) {
+  const auto get_rank = [](const std::optional<RecordStatus>& status) {
+    return !status ? std::tuple{false, false, false, false}
+                   : std::tuple{true, bool{status->is_serving}, !status->is_leader,
+                                !status->is_responder};
+  };
+  replica_index_ = std::ranges::max_element(statuses, {}, get_rank) - statuses.begin();
+}
+
+}  // namespace kestrel::admin

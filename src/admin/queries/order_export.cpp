@@ -1,0 +1,304 @@
+#include <boost/algorithm/string/split.hpp>
+
+#include "admin/queries/engine_record.h"
+#include "admin/queries/order_formatter.h"
+#include "admin/queries/order_queries.h"
+
+// The export merges the engines' events by time, then engine, then position. That order depends
+// only on the logs, so every export of an ended day has the same bytes.
+
+namespace kestrel::admin {
+namespace {
+
+using EventPage = EngineRecord::EventPage;
+
+struct EngineCursor {
+  static constexpr EventPosition kDayEnd{0};
+
+  EventPosition position;
+  std::uint64_t last_index = kNoLastIndex;
+  std::uint8_t replica_index = 0;
+  bool is_unavailable = false;  // In this page only.
+
+  [[nodiscard]] bool has_day_ended() const { return position == kDayEnd; }
+  [[nodiscard]] bool has_entries() const {
+    return !has_day_ended() && position.index <= last_index;
+  }
+};
+
+struct ExportCursor {
+  std::uint8_t generation = 0;
+  std::uint32_t day_number = 0;
+  std::vector<EngineCursor> engines;
+};
+
+std::string format_cursor(const ExportCursor& cursor) {
+  std::string text = fmt::format("{}-{}", cursor.generation, cursor.day_number);
+  for (const EngineCursor& engine : cursor.engines) {
+    text += fmt::format("-{}-{}-{}-{}", engine.position.index, engine.position.ordinal,
+                        engine.last_index, engine.replica_index);
+  }
+  return text;
+}
+
+ApiResult<ExportCursor> parse_cursor(const std::string& text) {
+  constexpr std::size_t kEngineFieldCount = 4;
+  std::vector<std::string> fields;
+  boost::split(fields, text, [](char character) { return character == '-'; });
+  const auto get_number = [&](std::size_t index) {
+    return index < fields.size() ? parse_unsigned(fields[index]).value_or(0) : 0;
+  };
+  ExportCursor cursor{static_cast<std::uint8_t>(get_number(0)),
+                      static_cast<std::uint32_t>(get_number(1))};
+  for (std::size_t index = 2; index < fields.size() && cursor.engines.size() < kMaxEngineCount;
+       index += kEngineFieldCount) {
+    cursor.engines.push_back({{get_number(index), get_number(index + 1)},
+                              get_number(index + 2),
+                              static_cast<std::uint8_t>(get_number(index + 3) % kReplicaCount)});
+  }
+  if (cursor.engines.empty() || format_cursor(cursor) != text) {
+    return make_api_error(kInvalidArgument, "cursor: \"{:.100}\" is not a value of {}", text,
+                          kCursorHeader);
+  }
+  return cursor;
+}
+
+/// Builds one page.
+class OrderExport {
+ public:
+  explicit OrderExport(Call& call) : call_{call} {}
+
+  ApiResult<OrderPage> read_page();
+
+ private:
+  ApiResult<> start_cursor();
+  ApiResult<> resume_cursor(const std::string& text);
+  /// Lets the engines that have reached their last index read what has been logged since.
+  void extend_cursor();
+  ApiResult<std::vector<std::optional<EventPage>>> fetch_pages(
+      const std::optional<std::vector<AccountId>>& account_ids);
+  /// Returns the text of a row of the type `gap`, or an error without `allow_gaps`.
+  ApiResult<std::string> admit_gap(const std::string& description) const;
+  ApiResult<> skip_gap(std::size_t engine_index, RecordPage& page);
+  void merge_pages(const std::vector<std::optional<EventPage>>& pages);
+
+  [[nodiscard]] EngineRecord get_record(std::size_t engine_index) const {
+    return {*deployment_, static_cast<EngineId>(engine_index),
+            cursor_.engines[engine_index].replica_index};
+  }
+
+  Call& call_;
+  const std::shared_ptr<const Deployment> deployment_ =
+      call_.get_cluster().load_current_deployment();
+  const Genesis& genesis_ = call_.get_cluster().get_genesis();
+  const std::uint32_t generation_ =
+      call_.find_value<std::uint32_t>("generation").value_or(genesis_.generation);
+  const bool is_following_ = call_.find_value<bool>("follow").value_or(false);
+  const TradeFormat format_ =
+      static_cast<TradeFormat>(call_.find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}));
+  ExportCursor cursor_;
+  std::optional<OrderFormatter> formatter_;
+  std::string rows_;
+};
+
+ApiResult<OrderPage> OrderExport::read_page() {
+  const auto cursor_text = call_.find_value<std::string>("cursor");
+  KESTREL_RETURN_IF_ERROR(cursor_text ? resume_cursor(*cursor_text) : start_cursor());
+  if (is_following_ && cursor_text) {
+    extend_cursor();
+  }
+  if (!cursor_text || std::ranges::any_of(cursor_.engines, &EngineCursor::has_entries)) {
+    // These follow the last indexes, so they have every account and symbol of the entries.
+    const auto account_ids = select_accounts(call_);
+    KESTREL_RETURN_IF_ERROR(account_ids);
+    KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
+      formatter_.emplace(format_, data.get_instruments(), cursor_.generation);
+    }));
+    if (!cursor_text && format_ == TradeFormat::kCsv) {
+      rows_ = OrderFormatter::format_csv_header();
+    }
+    if (!cursor_text && generation_ == genesis_.generation && generation_ > 0 &&
+        cursor_.day_number <= genesis_.market.day_number) {
+      const auto text = admit_gap(fmt::format(
+          "generation {} began in day {}, and earlier events are only in the archive of theirs",
+          generation_, genesis_.market.day_number));
+      KESTREL_RETURN_IF_ERROR(text);
+      formatter_->append_gap({}, *text, rows_);
+    }
+    auto pages = fetch_pages(*account_ids);
+    KESTREL_RETURN_IF_ERROR(pages);
+    for (std::size_t index = 0; index < pages->size(); ++index) {
+      if (auto& page = (*pages)[index]; page && page->header.status == PageStatus::kMissing) {
+        KESTREL_RETURN_IF_ERROR(skip_gap(index, page->header));
+      }
+    }
+    merge_pages(*pages);
+  }
+  const bool has_entries = std::ranges::any_of(cursor_.engines, &EngineCursor::has_entries);
+  const bool has_ended = is_following_
+                             ? std::ranges::all_of(cursor_.engines, &EngineCursor::has_day_ended)
+                             : !has_entries;
+  const auto unavailable = std::ranges::find(cursor_.engines, true, &EngineCursor::is_unavailable);
+  return OrderPage{.rows = std::move(rows_),
+                   .content_type = format_ == TradeFormat::kCsv ? "text/csv" : "application/jsonl",
+                   .cursor = has_ended ? "" : format_cursor(cursor_),
+                   .is_at_end = !has_entries,
+                   .warning = unavailable == cursor_.engines.end()
+                                  ? ""
+                                  : fmt::format("engine {} is unavailable",
+                                                unavailable - cursor_.engines.begin())};
+}
+
+ApiResult<> OrderExport::start_cursor() {
+  MarketState market;
+  KESTREL_RETURN_IF_ERROR(call_.visit_reference_data(
+      [&](const ReferenceData& data) { market = data.get_market_state(); }));
+  const std::uint32_t day_number =
+      call_.find_value<std::uint32_t>("day_number").value_or(market.day_number);
+  if (generation_ > genesis_.generation) {
+    return make_api_error(kInvalidArgument, "generation: {} is after the current one, {}",
+                          generation_, genesis_.generation);
+  }
+  if (day_number == 0 || (day_number > market.day_number && generation_ == genesis_.generation)) {
+    return make_api_error(kInvalidArgument, "day_number: {} is not from 1 to the current day, {}",
+                          day_number, market.day_number);
+  }
+  cursor_ = {static_cast<std::uint8_t>(generation_), day_number,
+             std::vector<EngineCursor>(market.engine_count)};
+  const bool is_current = day_number == market.day_number && generation_ == genesis_.generation;
+  for (const auto& result : map_in_parallel(market.engine_count, [&](std::size_t index) {
+         EngineRecord record = get_record(index);
+         ApiResult<std::uint64_t> last_index = kNoLastIndex;
+         if (is_current) {
+           last_index = record.fetch_current_index();
+         } else {
+           record.select_replica();
+         }
+         cursor_.engines[index] = {
+             {}, last_index.value_or(0), record.get_replica_index(), !last_index};
+         return last_index;
+       })) {
+    if (!is_following_) {
+      KESTREL_RETURN_IF_ERROR(result);
+    }
+  }
+  return {};
+}
+
+ApiResult<> OrderExport::resume_cursor(const std::string& text) {
+  auto cursor = parse_cursor(text);
+  KESTREL_RETURN_IF_ERROR(cursor);
+  if (cursor->generation != generation_) {
+    return make_api_error(kHistoryMismatch, "cursor: it is of generation {}, not {}",
+                          cursor->generation, generation_);
+  }
+  if (const auto day_number = call_.find_value<std::uint32_t>("day_number");
+      day_number && day_number != cursor->day_number) {
+    return make_api_error(kInvalidArgument, "cursor: it is of day {}, not {}", cursor->day_number,
+                          *day_number);
+  }
+  cursor_ = std::move(*cursor);
+  return {};
+}
+
+// An engine that is down delays no other.
+void OrderExport::extend_cursor() {
+  map_in_parallel(cursor_.engines.size(), [this](std::size_t index) {
+    EngineCursor& engine = cursor_.engines[index];
+    if (!engine.has_entries() && !engine.has_day_ended()) {
+      EngineRecord record = get_record(index);
+      const auto readable_index = record.fetch_readable_index();
+      engine.last_index = std::max(engine.last_index, readable_index.value_or(0));
+      engine.is_unavailable = !readable_index;
+      engine.replica_index = record.get_replica_index();
+    }
+    return true;
+  });
+}
+
+ApiResult<std::vector<std::optional<EventPage>>> OrderExport::fetch_pages(
+    const std::optional<std::vector<AccountId>>& account_ids) {
+  const auto fetch_page = [&](std::size_t index) -> ApiResult<std::optional<EventPage>> {
+    EngineCursor& engine = cursor_.engines[index];
+    if (!engine.has_entries()) {
+      return std::nullopt;
+    }
+    EngineRecord record = get_record(index);
+    auto page = record.fetch_page(kRecordEventsPath,
+                                  {engine.position, engine.last_index, cursor_.day_number,
+                                   cursor_.generation, account_ids.has_value()},
+                                  account_ids.value_or(std::vector<AccountId>{}));
+    engine.replica_index = record.get_replica_index();
+    if (!page && is_following_ && engine.last_index != kNoLastIndex) {
+      engine.last_index = engine.position.index - 1;  // The next page extends it again.
+      engine.is_unavailable = true;
+      return std::nullopt;
+    }
+    return page;
+  };
+  std::vector<std::optional<EventPage>> pages;
+  for (auto& page : map_in_parallel(cursor_.engines.size(), fetch_page)) {
+    KESTREL_RETURN_IF_ERROR(page);
+    pages.push_back(std::move(*page));
+  }
+  return pages;
+}
+
+ApiResult<std::string> OrderExport::admit_gap(const std::string& description) const {
+  if (!call_.find_value<bool>("allow_gaps").value_or(false)) {
+    return make_api_error(kNotRetained, "day {} may be incomplete: {}; allow_gaps exports the rest",
+                          cursor_.day_number, description);
+  }
+  return description;
+}
+
+ApiResult<> OrderExport::skip_gap(std::size_t engine_index, RecordPage& page) {
+  const bool has_end = page.next_position.index != kNoLastIndex;
+  if (!has_end && generation_ == genesis_.generation) {
+    return make_api_error(kUnavailable, "no replica of engine {} can read entry {} yet",
+                          engine_index, cursor_.engines[engine_index].position.index);
+  }
+  const auto text =
+      admit_gap(fmt::format("the record of engine {} lacks the events from {} to {}", engine_index,
+                            page.gap_time == WallTime{} ? "its start" : format_time(page.gap_time),
+                            has_end ? format_time(page.next_time) : "the end of the generation"));
+  KESTREL_RETURN_IF_ERROR(text);
+  formatter_->append_gap(page.gap_time, *text, rows_);
+  page.status = has_end ? PageStatus::kPartial : PageStatus::kDayEnded;
+  return {};
+}
+
+void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages) {
+  // No later page has an event before this.
+  std::pair frontier{WallTime::max(), pages.size()};
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    if (pages[index] && pages[index]->header.status == PageStatus::kPartial) {
+      frontier = std::min(frontier, {pages[index]->header.next_time, index});
+    }
+  }
+  std::vector<std::tuple<WallTime, std::size_t, const OrderEvent*>> rows;
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    if (!pages[index]) {
+      continue;
+    }
+    const auto& [header, events] = *pages[index];
+    auto event = events.begin();
+    for (; event != events.end() && std::pair{event->time, index} <= frontier; ++event) {
+      rows.emplace_back(event->time, index, &*event);
+    }
+    cursor_.engines[index].position = event != events.end() ? event->position
+                                      : header.status == PageStatus::kDayEnded
+                                          ? EngineCursor::kDayEnd
+                                          : header.next_position;
+  }
+  std::ranges::sort(rows);  // Within a page, addresses ascend with positions.
+  for (const auto& [time, engine_index, event] : rows) {
+    formatter_->append_event(engine_index, *event, rows_);
+  }
+}
+
+}  // namespace
+
+ApiResult<OrderPage> export_orders(Call& call) { return OrderExport{call}.read_page(); }
+
+}  // namespace kestrel::admin

@@ -1,0 +1,265 @@
+#include "admin/queries/order_queries.h"
+
+#include "admin/queries/engine_record.h"
+#include "admin/queries/firm_members.h"
+#include "admin/queries/order_formatter.h"
+#include "io/http_client.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kGatewayTimeout = 1s;
+constexpr Duration kReplayTimeout = 20s;
+constexpr std::uint32_t kDefaultRejectCount = 100;
+
+ApiResult<MarketState> fetch_market_state(Call& call) {
+  MarketState market;
+  return call
+      .visit_reference_data([&](const ReferenceData& data) { market = data.get_market_state(); })
+      .map([&](Sequence) { return market; });
+}
+
+ApiResult<std::vector<OrderEvent>> fetch_open_orders(const Call& call, EngineRecord record,
+                                                     const std::vector<AccountId>& account_ids) {
+  const auto index = record.fetch_current_index();
+  KESTREL_RETURN_IF_ERROR(index);
+  while (call.get_age() < kReplayTimeout) {
+    auto page = record.fetch_page(kRecordOpenOrdersPath, {.last_index = *index}, account_ids);
+    KESTREL_RETURN_IF_ERROR(page);
+    if (page->header.status == PageStatus::kComplete) {
+      return std::move(page->rows);
+    }
+  }
+  return make_api_error(kUnavailable, "{} is still replaying its log",
+                        format_node_name(record.get_node_id(record.get_replica_index())));
+}
+
+/// Appends the gaps that no range of `ranges` covers.
+void append_gaps(std::size_t engine_index, std::vector<RecordRange> ranges, Json& gaps) {
+  std::ranges::sort(ranges, {}, [](const RecordRange& range) { return range.first.index; });
+  RecordCheckpoint last_checkpoint = ranges.front().first;
+  std::uint64_t last_index = 0;
+  for (const RecordRange& range : ranges) {
+    if (range.first.index > last_index) {
+      const bool has_start_time = last_checkpoint.index > 0;
+      gaps.push_back({{"engine", engine_index},
+                      {"first_day", last_checkpoint.day_number},
+                      {"last_day", range.first.day_number},
+                      {"after", has_start_time ? Json(format_time(last_checkpoint.time)) : Json()},
+                      {"through", format_time(range.first.time)},
+                      {"entry_count", range.first.index - last_index}});
+    }
+    last_index = std::max(last_index, range.last_index);
+    last_checkpoint = range.last.index > last_checkpoint.index ? range.last : last_checkpoint;
+  }
+}
+
+/// The replicas of an engine take turns, so that a shared archive gets one copy.
+ApiResult<bool> advance_archiving(Call& call, Json& result) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  bool is_complete = true;
+  for (Json& engine : result["engines"]) {
+    const auto replica_index = engine["replica_count"].get<std::uint8_t>();
+    if (replica_index == kReplicaCount) {
+      continue;
+    }
+    is_complete = false;
+    const ArchiveRequest request{std::hash<std::string>{}(result["request_id"]),
+                                 engine["log_index"], result["day_number"]};
+    const auto page =
+        EngineRecord{*deployment, engine["engine"]}.call_replica<RecordPage, AccountId>(
+            replica_index, kRecordArchivePath,
+            encode_record_body(request, std::vector<AccountId>{}));
+    if (!page) {
+      return make_api_error(kArchiveFailed, "{}; repeat the command once that is resolved",
+                            page.error().message);
+    }
+    engine["replica_count"] =
+        replica_index + (page->header.status == PageStatus::kComplete ? 1 : 0);
+  }
+  return is_complete;
+}
+
+}  // namespace
+
+ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call) {
+  KESTREL_RETURN_IF_ERROR(check_firm_argument(call));
+  if (call.find_value<AccountId>("account_id")) {
+    return call.fetch_ledger().map([&](const auto&) { return std::vector{call.get_account_id()}; });
+  }
+  const auto members = FirmMembers::fetch(call);
+  KESTREL_RETURN_IF_ERROR(members);
+  if (*members == nullptr) {
+    return std::nullopt;
+  }
+  std::vector<AccountId> account_ids{(*members)->account_ids.begin(),
+                                     (*members)->account_ids.end()};
+  std::ranges::sort(account_ids);
+  return account_ids;
+}
+
+ApiResult<Json> list_open_orders(Call& call) {
+  const auto account_ids = select_accounts(call);
+  KESTREL_RETURN_IF_ERROR(account_ids);
+  if (!*account_ids) {
+    return make_api_error(kInvalidArgument, "account_id or firm is required");
+  }
+  const auto market = fetch_market_state(call);
+  KESTREL_RETURN_IF_ERROR(market);
+  const auto deployment = call.get_cluster().load_current_deployment();
+  std::vector<OrderEvent> orders;
+  for (const auto& part : map_in_parallel(market->engine_count, [&](std::size_t index) {
+         return fetch_open_orders(call, {*deployment, static_cast<EngineId>(index)}, **account_ids);
+       })) {
+    KESTREL_RETURN_IF_ERROR(part);
+    orders.insert(orders.end(), part->begin(), part->end());
+  }
+  std::ranges::sort(orders, {}, [](const OrderEvent& order) {
+    return std::pair{order.account_id, order.order_id};
+  });
+  std::vector<Instrument> instruments;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    instruments.assign(data.get_instruments().begin(), data.get_instruments().end());
+  }));
+  Json result{{"open_order_count", orders.size()}, {"orders", Json::array()}};
+  const std::size_t limit = call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX);
+  for (const OrderEvent& order : std::span{orders}.last(std::min(limit, orders.size()))) {
+    result["orders"].push_back(
+        describe_open_order(order, instruments.at(to_underlying(order.instrument_id))));
+  }
+  if (orders.size() > limit) {
+    result["truncated"] = true;
+  }
+  return result;
+}
+
+ApiResult<Json> list_rejects(Call& call) {
+  if (!call.find_value<AccountId>("account_id")) {
+    return make_api_error(kInvalidArgument, "account_id is required");
+  }
+  KESTREL_RETURN_IF_ERROR(call.fetch_ledger());
+  const auto deployment = call.get_cluster().load_current_deployment();
+  std::vector<NodeConfig> gateways;
+  std::ranges::copy_if(deployment->nodes, std::back_inserter(gateways),
+                       [](const NodeConfig& node) { return node.id.role == Role::kGateway; });
+  const HttpRequest request{"GET",
+                            fmt::format("{}?account_id={}", kRejectsPath, call.get_account_id())};
+  const auto listings = map_in_parallel(gateways.size(), [&](std::size_t index) {
+    return decode_record_body<RejectHistory, RejectRecord>(
+        send_node_request(*deployment, gateways[index], request, kGatewayTimeout).value_or(""));
+  });
+  const auto order_id = call.find_value<std::uint32_t>("order_id");
+  const auto client_order_id = call.find_value<std::string>("client_order_id");
+  std::vector<std::pair<RejectRecord, NodeId>> rejects;
+  std::vector<std::string> unavailable_gateways;
+  WallTime complete_time;
+  for (std::size_t index = 0; index < gateways.size(); ++index) {
+    if (!listings[index]) {
+      unavailable_gateways.push_back(format_node_name(gateways[index].id));
+      continue;
+    }
+    complete_time = std::max(complete_time, listings[index]->header.complete_time);
+    for (const RejectRecord& reject : listings[index]->rows) {
+      if ((!order_id || reject.order_id == OrderId{*order_id}) &&
+          (!client_order_id || trim_text(reject.client_order_id) == *client_order_id)) {
+        rejects.emplace_back(reject, gateways[index].id);
+      }
+    }
+  }
+  if (unavailable_gateways.size() == gateways.size()) {
+    return make_api_error(kUnavailable, "no gateway answers");
+  }
+  std::ranges::sort(rejects, {}, [](const auto& entry) {
+    return std::pair{entry.first.time, entry.first.order_id};
+  });
+  Json result{
+      {"complete_after", unavailable_gateways.empty() ? Json(format_time(complete_time)) : Json()},
+      {"unavailable_gateways", unavailable_gateways},
+      {"rejects", Json::array()}};
+  const std::size_t limit = call.find_value<std::uint32_t>("limit").value_or(kDefaultRejectCount);
+  for (const auto& [reject, gateway] : std::span{rejects}.last(std::min(limit, rejects.size()))) {
+    result["rejects"].push_back(describe_reject(reject, gateway));
+  }
+  if (rejects.size() > limit) {
+    result["truncated"] = true;
+  }
+  return result;
+}
+
+ApiResult<Json> show_record_coverage(Call& call) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  const std::size_t engine_count = deployment->count_nodes(Role::kEngine) / kReplicaCount;
+  const auto get_record = [&](std::size_t node_index) {
+    return EngineRecord{*deployment, static_cast<EngineId>(node_index / kReplicaCount)};
+  };
+  const auto replies = map_in_parallel(engine_count * kReplicaCount, [&](std::size_t index) {
+    return get_record(index).call_replica<RecordUsage, RecordRange>(index % kReplicaCount,
+                                                                    kRecordRangesPath);
+  });
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  Json replicas = Json::array();
+  Json gaps = Json::array();
+  std::vector<RecordRange> ranges;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const auto& reply = replies[index];
+    const auto describe_number = [&](std::uint64_t RecordUsage::* field) {
+      return reply ? Json(reply->header.*field) : Json();
+    };
+    const char* const state = !reply                          ? "unavailable"
+                              : reply->header.size_limit == 0 ? "off"
+                              : reply->header.retained_size >= reply->header.size_limit ? "full"
+                                                                                        : "on";
+    replicas.push_back(
+        {{"node", format_node_name(get_record(index).get_node_id(index % kReplicaCount))},
+         {"state", state},
+         {"gap_count", reply ? Json(reply->rows.size() - 1) : Json()},
+         {"bytes", describe_number(&RecordUsage::retained_size)},
+         {"limit_bytes", describe_number(&RecordUsage::size_limit)},
+         {"archived_bytes", describe_number(&RecordUsage::archived_size)}});
+    if (reply) {
+      ranges.insert(ranges.end(), reply->rows.begin(), reply->rows.end());
+    }
+    if (index % kReplicaCount == kReplicaCount - 1) {
+      if (ranges.empty()) {
+        return make_api_error(kUnavailable, "no replica of engine {} answers: {}",
+                              index / kReplicaCount, reply.error().message);
+      }
+      append_gaps(index / kReplicaCount, std::exchange(ranges, {}), gaps);
+    }
+  }
+  return Json{{"generation", genesis.generation},
+              {"first_day", genesis.market.day_number},
+              {"replicas", replicas},
+              {"gaps", gaps}};
+}
+
+ApiResult<Json> archive_record(Call& call) {
+  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  if (!day_number) {
+    return make_api_error(kInvalidArgument, "day_number is required");
+  }
+  const auto market = fetch_market_state(call);
+  KESTREL_RETURN_IF_ERROR(market);
+  const std::uint32_t first_day = call.get_cluster().get_genesis().market.day_number;
+  const std::uint32_t last_day = market->day_number - (market->phase != MarketPhase::kClosed);
+  if (*day_number < first_day || *day_number > last_day) {
+    return make_api_error(kInvalidArgument, "day_number: day {} {}", *day_number,
+                          *day_number > last_day ? "has not ended" : "precedes this generation");
+  }
+  const auto deployment = call.get_cluster().load_current_deployment();
+  Json engines = Json::array();
+  for (const auto& index : map_in_parallel(market->engine_count, [&](std::size_t engine_index) {
+         return EngineRecord{*deployment, static_cast<EngineId>(engine_index)}
+             .fetch_current_index();
+       })) {
+    KESTREL_RETURN_IF_ERROR(index);
+    engines.push_back({{"engine", engines.size()}, {"log_index", *index}, {"replica_count", 0}});
+  }
+  call.await_completion(advance_archiving);
+  return call.submit_batch({}, {}).map([&](Json result) {
+    result.update(Json{{"duplicate", false}, {"day_number", *day_number}, {"engines", engines}});
+    return result;
+  });
+}
+
+}  // namespace kestrel::admin

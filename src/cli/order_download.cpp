@@ -1,0 +1,82 @@
+#include "cli/order_download.h"
+
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "admin/client/progress_reporter.h"
+#include "config/whole_file.h"
+#include "core/directory.h"
+#include "storage/disk.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kFollowInterval = 50ms;
+
+Result<> write_pages(ApiClient& client, const Endpoint& endpoint, Json values, std::FILE* output) {
+  const auto start_request = [&] {
+    return std::async(std::launch::async, [&client, &endpoint, values] {
+      return client.call_endpoint(endpoint, values);
+    });
+  };
+  ProgressReporter progress;
+  std::uint64_t size = 0;
+  for (auto request = start_request(); request.valid();) {
+    const Result<HttpResponse> page = request.get();
+    KESTREL_RETURN_IF_ERROR(page);
+    if (page->status != 200) {
+      return make_error("{}", get_error_message(*page));
+    }
+    const std::string cursor = page->get_header_value(kCursorHeader);
+    const bool is_waiting = !cursor.empty() && page->get_header_value(kAtEndHeader) == "true";
+    values["cursor"] = cursor;
+    if (!cursor.empty() && !is_waiting) {
+      request = start_request();
+      progress.report_progress(fmt::format("exported {} MB", size / 1'000'000));
+    }
+    if (const std::string warning = page->get_header_value(kWarningHeader); !warning.empty()) {
+      progress.report_progress(warning);
+    }
+    size += page->body.size();
+    if (std::fwrite(page->body.data(), 1, page->body.size(), output) != page->body.size() ||
+        std::fflush(output) != 0) {
+      return make_errno_error("cannot write the export");
+    }
+    if (is_waiting) {
+      std::this_thread::sleep_for(kFollowInterval);
+      request = start_request();
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> download_orders(ApiClient& client, const Endpoint& endpoint, Json values,
+                         const std::filesystem::path& output_path) {
+  if (output_path.empty()) {
+    return write_pages(client, endpoint, std::move(values), stdout);
+  }
+  std::error_code error;
+  const bool is_renamed =
+      !values.contains("follow") && !std::filesystem::is_other(output_path, error);
+  const std::string path = output_path.native() + (is_renamed ? kTemporarySuffix : "");
+  const auto file = open_stream(path, "wb");
+  KESTREL_RETURN_IF_ERROR(file);
+  Result<> result = write_pages(client, endpoint, std::move(values), file->get());
+  if (!is_renamed) {
+    return result;
+  }
+  if (result &&
+      (::fsync(::fileno(file->get())) != 0 || ::rename(path.c_str(), output_path.c_str()) != 0)) {
+    result = make_errno_error("cannot write {}", output_path.native());
+  }
+  if (!result) {
+    ::unlink(path.c_str());
+  }
+  return result.and_then([&] { return sync_parent_directory(output_path); });
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,1 @@
+kestrel_add_library(record kestrel_engine kestrel_gateway kestrel_io kestrel_storage)

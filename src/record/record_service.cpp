@@ -1,0 +1,346 @@
+#include "record/record_service.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "io/http_client.h"
+#include "record/record_repair.h"
+#include "storage/posix_open_file.h"
+
+namespace kestrel::record {
+namespace {
+
+constexpr const char* kFileListPath = "/internal/v1/record/files";
+constexpr const char* kFilePartPath = "/internal/v1/record/file";
+
+constexpr WorkerPool kStatusPool{1};
+constexpr WorkerPool kReplayPool{1};  // So queries take at most one CPU of a replica.
+constexpr WorkerPool kCopyPool{1};
+constexpr std::size_t kMaxQuerySize = 16 << 20;
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kRepairInterval = 3s;
+constexpr Duration kSyncPollInterval = 5ms;
+constexpr int kMaxAttemptCount = 4;
+constexpr Duration kPeerTimeout = 2s;
+constexpr std::size_t kFilePartSize = 1 << 20;
+constexpr Duration kFilePartInterval = 10ms;  // At most 100 MB/s.
+
+struct FilePartRequest {
+  FileExtent extent;
+  std::uint64_t offset = 0;
+};
+
+/// Not the idle class: the thread can hold locks of the process, for which the event loop waits.
+void lower_thread_priority() {
+  constexpr int kNiceIncrement = 10;
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + kNiceIncrement);
+}
+
+/// A failure that a corrupt or moved file has caused does not recur.
+auto call_with_retries(auto function) {
+  auto result = function();
+  for (int count = 1; !result && count < kMaxAttemptCount; ++count) {
+    result = function();
+  }
+  return result;
+}
+
+template <WireValue Header, WireValue Row = AccountId>
+Result<RecordBody<Header, Row>> decode_body(std::string_view body) {
+  auto decoded = decode_record_body<Header, Row>(body);
+  if (!decoded) {
+    return make_error("a body of {} bytes is malformed", body.size());
+  }
+  return std::move(*decoded);
+}
+
+std::string encode_value(const WireValue auto& value) {
+  return encode_record_body(value, std::vector<AccountId>{});
+}
+
+class HttpPeer final : public RecordPeer {
+ public:
+  HttpPeer(const Deployment& deployment, const NodeConfig& node, std::uint64_t genesis_id,
+           std::function<bool()> should_stop)
+      : deployment_{deployment},
+        node_{node},
+        genesis_id_{genesis_id},
+        should_stop_{std::move(should_stop)} {}
+
+  Result<std::vector<FileExtent>> list_files() override {
+    auto body = send_node_request(deployment_, node_, {"GET", kFileListPath}, kPeerTimeout)
+                    .and_then(decode_body<std::uint64_t, FileExtent>);
+    KESTREL_RETURN_IF_ERROR(body);
+    if (body->header != genesis_id_) {
+      return make_error("{} has another genesis", format_node_name(node_.id));
+    }
+    return std::move(body->rows);
+  }
+
+  Result<> copy_file(const FileExtent& extent, File& destination) override {
+    for (FilePartRequest request{extent}; !should_stop_(); request.offset += kFilePartSize) {
+      const auto part = send_node_request(
+          deployment_, node_, {"POST", kFilePartPath, encode_value(request)}, kPeerTimeout);
+      KESTREL_RETURN_IF_ERROR(part);
+      KESTREL_RETURN_IF_ERROR(destination.write(request.offset, std::as_bytes(std::span{*part})));
+      if (part->size() < kFilePartSize) {
+        return {};
+      }
+      std::this_thread::sleep_for(kFilePartInterval);
+    }
+    return make_error("the copy was interrupted");
+  }
+
+ private:
+  const Deployment& deployment_;
+  const NodeConfig& node_;
+  std::uint64_t genesis_id_;
+  std::function<bool()> should_stop_;
+};
+
+}  // namespace
+
+RecordService::RecordService(NodeRuntime& runtime, Replica& replica)
+    : runtime_{runtime},
+      replica_{replica},
+      store_{std::make_shared<RecordStore>(runtime.get_deployment(), runtime.get_node_config(),
+                                           runtime.get_context().genesis,
+                                           runtime.get_context().metrics)} {}
+
+Result<std::unique_ptr<RecordService>> RecordService::start(NodeRuntime& runtime, Disk& disk,
+                                                            Replica& replica) {
+  std::unique_ptr<RecordService> service{new RecordService{runtime, replica}};
+  service->store_->enforce_limit();
+  disk.set_retire_handler(std::bind_front(&RecordStore::retain_file, service->store_));
+  service->add_routes(runtime.get_http_router());
+  KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
+    service->maintenance_thread_ =
+        std::jthread{std::bind_front(&RecordService::run_maintenance, service.get())};
+    ::pthread_setname_np(service->maintenance_thread_.native_handle(), "record");
+    return Result<>{};
+  }));
+  return service;
+}
+
+void RecordService::add_routes(HttpRouter& router) {
+  const auto add_route =
+      [&](const char* method, const char* path, const WorkerPool& pool,
+          const std::function<Result<std::string>(const ReceivedRequest&)>& serve) {
+        const auto handler = [serve, &pool](const ReceivedRequest& request) {
+          if (&pool != &kStatusPool) {
+            lower_thread_priority();
+          }
+          auto body = serve(request);
+          return body ? HttpResponse{.body = std::move(*body),
+                                     .headers = {{"Content-Type", "application/octet-stream"}}}
+                      : make_error_response(409, body.error().message);
+        };
+        router.add_route(method, path,
+                         {.handler = handler, .pool = &pool, .max_body_bytes = kMaxQuerySize});
+      };
+  add_route("GET", kRecordStatusPath, kStatusPool, [this](const ReceivedRequest& request) {
+    return fetch_status(!request.get_query_value("confirm").empty()).map([](const auto& status) {
+      return encode_value(status);
+    });
+  });
+  add_route("POST", kRecordEventsPath, kReplayPool,
+            [this](const auto& request) { return serve_page(request, /*is_open_orders=*/false); });
+  add_route("POST", kRecordOpenOrdersPath, kReplayPool,
+            [this](const auto& request) { return serve_page(request, /*is_open_orders=*/true); });
+  add_route("GET", kRecordRangesPath, kReplayPool, [this](const auto&) { return serve_ranges(); });
+  add_route("POST", kRecordArchivePath, kStatusPool,
+            std::bind_front(&RecordService::serve_archive, this));
+  add_route("GET", kFileListPath, kCopyPool, [this](const auto&) { return serve_file_list(); });
+  add_route("POST", kFilePartPath, kCopyPool,
+            std::bind_front(&RecordService::serve_file_part, this));
+}
+
+Result<RecordStatus> RecordService::fetch_status(bool should_confirm_leader) {
+  std::optional<RecordStatus> status;
+  runtime_.get_event_loop().execute_task([&] {
+    if (!replica_.is_open() || replica_.has_failed()) {
+      return;
+    }
+    // Until a truncation is synced, the files may have entries that were never committed.
+    status = {.readable_index = std::min(replica_.get_applied_index(),
+                                         replica_.get_log().get_store().get_synced_cursor().index),
+              .is_serving = replica_.is_serving(),
+              .is_leader = replica_.is_leader(),
+              .is_responder = replica_.is_responder()};
+    if (replica_.is_serving() && should_confirm_leader) {
+      const ClockReading now = read_clocks();
+      replica_.request_heartbeat(now);
+      status->leader = replica_.get_leader_progress(now);
+    }
+  });
+  return status ? Result<RecordStatus>{*status} : make_error("the replica's log is not open");
+}
+
+Result<std::uint64_t> RecordService::wait_for_readable_index(const RecordQuery& query) {
+  const std::uint64_t min_index = query.last_index == kNoLastIndex ? 0 : query.last_index;
+  for (Duration wait_time{};; wait_time += kSyncPollInterval) {
+    const auto status = fetch_status();
+    KESTREL_RETURN_IF_ERROR(status);
+    if (status->readable_index >= min_index) {
+      return status->readable_index;
+    }
+    if (!status->is_serving || wait_time >= RecordReader::kTimeSlice) {
+      return make_error("its log is synced through index {}, not yet {}", status->readable_index,
+                        min_index);
+    }
+    std::this_thread::sleep_for(kSyncPollInterval);
+  }
+}
+
+Result<std::string> RecordService::serve_page(const ReceivedRequest& request, bool is_open_orders) {
+  const auto body = decode_body<RecordQuery>(request.body);
+  KESTREL_RETURN_IF_ERROR(body);
+  if (request.is_abandoned()) {
+    return make_error("the client has left");
+  }
+  const auto index = wait_for_readable_index(body->header);
+  KESTREL_RETURN_IF_ERROR(index);
+  const std::scoped_lock lock{reader_mutex_};
+  return call_with_retries([&] {
+           return is_open_orders ? reader_.list_open_orders(body->header, body->rows, *index)
+                                 : reader_.read_events(body->header, body->rows, *index);
+         })
+      .map([](const EventPage& page) { return encode_record_body(page.header, page.rows); });
+}
+
+Result<std::string> RecordService::serve_ranges() {
+  const auto status = fetch_status();
+  KESTREL_RETURN_IF_ERROR(status);
+  const auto archived_files =
+      store_->list_archived_files(runtime_.get_context().genesis.generation);
+  KESTREL_RETURN_IF_ERROR(archived_files);
+  RecordUsage usage{store_->get_retained_size(), store_->get_size_limit()};
+  for (const RecordFile& file : *archived_files) {
+    usage.archived_size += get_file_size(file.path);
+  }
+  const std::scoped_lock lock{reader_mutex_};
+  return call_with_retries([&] { return reader_.list_ranges(status->readable_index); })
+      .map([&](const auto& ranges) { return encode_record_body(usage, ranges); });
+}
+
+Result<std::string> RecordService::serve_archive(const ReceivedRequest& request) {
+  const auto body = decode_body<ArchiveRequest>(request.body);
+  KESTREL_RETURN_IF_ERROR(body);
+  const ArchiveRequest& job = body->header;
+  const std::scoped_lock lock{job_mutex_};
+  const auto entry = job_results_.find(job);
+  if (entry == job_results_.end()) {
+    pending_job_ = pending_job_.value_or(job);
+    job_condition_.notify_one();
+    return encode_value(RecordPage{.status = PageStatus::kPartial});
+  }
+  return job_results_.extract(entry).mapped().map(
+      [] { return encode_value(RecordPage{.status = PageStatus::kComplete}); });
+}
+
+Result<std::string> RecordService::serve_file_list() {
+  const auto files = fetch_status().and_then(
+      [&](const RecordStatus& status) { return store_->list_local_files(status.readable_index); });
+  KESTREL_RETURN_IF_ERROR(files);
+  std::vector<FileExtent> extents;
+  std::ranges::copy_if(*files, std::back_inserter(extents),
+                       [](const RecordFile& file) { return !file.path.empty(); });
+  return encode_record_body(runtime_.get_context().genesis.id, extents);
+}
+
+Result<std::string> RecordService::serve_file_part(const ReceivedRequest& request) {
+  const auto body = decode_body<FilePartRequest>(request.body);
+  KESTREL_RETURN_IF_ERROR(body);
+  const FileExtent& extent = body->header.extent;
+  // The requester has the extent from serve_file_list, so its entries are committed.
+  const auto files = store_->list_local_files(extent.last_index);
+  KESTREL_RETURN_IF_ERROR(files);
+  const auto file = std::ranges::find_if(*files, [&](const RecordFile& candidate) {
+    return candidate.kind == extent.kind && candidate.start_index == extent.start_index &&
+           candidate.last_index >= extent.last_index;
+  });
+  if (file == files->end()) {
+    return make_error("it has no file {}", extent.format_name());
+  }
+  std::string part(kFilePartSize, '\0');
+  return open_posix_file(file->path, O_RDONLY)
+      .and_then([&](const FilePointer& source) {
+        return source->read(body->header.offset, std::as_writable_bytes(std::span{part}));
+      })
+      .map([&](std::size_t size) { return part.substr(0, size); });
+}
+
+void RecordService::run_maintenance(const std::stop_token& stop_token) {
+  constexpr std::size_t kMaxJobResultCount = 64;
+  lower_thread_priority();
+  for (MonotonicTime repair_time; !stop_token.stop_requested();) {
+    std::unique_lock lock{job_mutex_};
+    job_condition_.wait_for(lock, stop_token, kMaintenanceInterval,
+                            [this] { return pending_job_.has_value(); });
+    if (const std::optional<ArchiveRequest> job = pending_job_) {
+      lock.unlock();
+      Result<> result = call_with_retries([&] { return run_archive_job(*job, stop_token); });
+      lock.lock();
+      if (job_results_.size() == kMaxJobResultCount) {
+        job_results_.erase(job_results_.begin());
+      }
+      job_results_.insert_or_assign(*job, std::move(result));
+      pending_job_.reset();
+    }
+    lock.unlock();
+    store_->enforce_limit();
+    if (read_clocks().monotonic >= repair_time) {
+      repair_from_peers(stop_token);
+      repair_time = read_clocks().monotonic + kRepairInterval;
+    }
+    if (const std::unique_lock reader_lock{reader_mutex_, std::try_to_lock}) {
+      reader_.expire_replays();
+    }
+  }
+}
+
+Result<> RecordService::run_archive_job(ArchiveRequest job, const std::stop_token& stop_token) {
+  const auto readable_index = wait_for_readable_index({.last_index = job.min_index});
+  KESTREL_RETURN_IF_ERROR(readable_index);
+  std::unique_lock lock{reader_mutex_};
+  const auto end_index = reader_.find_day_end(job.day_number, *readable_index);
+  lock.unlock();
+  KESTREL_RETURN_IF_ERROR(end_index);
+  const ByteBuffer genesis_image =
+      std::make_unique<EngineReplay>(runtime_.get_context())->save_checkpoint();
+  return store_->archive_files(*end_index, *readable_index, genesis_image, [&] {
+    store_->enforce_limit();
+    return stop_token.stop_requested();
+  });
+}
+
+void RecordService::repair_from_peers(const std::stop_token& stop_token) {
+  // A record without a gap costs the event loop no task.
+  const auto files = store_->list_files(kNoLastIndex);
+  if (!store_->has_capacity() || !files || find_replayable_ranges(*files).size() == 1 ||
+      !runtime_.get_context().metrics.is_healthy()) {
+    return;
+  }
+  const Deployment& initial = runtime_.get_deployment();
+  const Deployment deployment = load_deployment(initial.config_path).value_or(initial);
+  const NodeId own_id = runtime_.get_context().node_id;
+  for (std::uint8_t offset = 1; offset < kReplicaCount; ++offset) {
+    const NodeConfig* const node =
+        deployment.find_node(get_replica(own_id, (own_id.replica_index + offset) % kReplicaCount));
+    const auto status = fetch_status();
+    if (node == nullptr || !status) {
+      continue;
+    }
+    HttpPeer peer{deployment, *node, runtime_.get_context().genesis.id, [&] {
+                    store_->enforce_limit();
+                    return stop_token.stop_requested();
+                  }};
+    if (const Result<> result = repair_record(*store_, status->readable_index, peer); !result) {
+      spdlog::debug("the order record is not repaired yet: {}", result.error().message);
+    }
+  }
+}
+
+}  // namespace kestrel::record

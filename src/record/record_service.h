@@ -1,0 +1,53 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "io/node_runtime.h"
+#include "record/record_reader.h"
+#include "replication/replica.h"
+
+namespace kestrel::record {
+
+/// An engine replica's order record: its HTTP routes, and a thread that archives, repairs and
+/// limits it. Both run on the background CPUs at a low priority, and a query costs the event loop
+/// one short task.
+class RecordService {
+ public:
+  /// Call it before NodeRuntime::run. `replica` uses `disk`.
+  [[nodiscard]] static Result<std::unique_ptr<RecordService>> start(NodeRuntime& runtime,
+                                                                    Disk& disk, Replica& replica);
+
+ private:
+  RecordService(NodeRuntime& runtime, Replica& replica);
+
+  void add_routes(HttpRouter& router);
+  /// Fails unless the replica's files are usable.
+  [[nodiscard]] Result<RecordStatus> fetch_status(bool should_confirm_leader = false);
+  /// Waits briefly for the log's sync to reach `query.last_index`.
+  [[nodiscard]] Result<std::uint64_t> wait_for_readable_index(const RecordQuery& query);
+  [[nodiscard]] Result<std::string> serve_page(const ReceivedRequest& request, bool is_open_orders);
+  [[nodiscard]] Result<std::string> serve_ranges();
+  [[nodiscard]] Result<std::string> serve_archive(const ReceivedRequest& request);
+  [[nodiscard]] Result<std::string> serve_file_list();
+  [[nodiscard]] Result<std::string> serve_file_part(const ReceivedRequest& request);
+
+  void run_maintenance(const std::stop_token& stop_token);
+  [[nodiscard]] Result<> run_archive_job(ArchiveRequest job, const std::stop_token& stop_token);
+  void repair_from_peers(const std::stop_token& stop_token);
+
+  NodeRuntime& runtime_;
+  Replica& replica_;
+  const std::shared_ptr<RecordStore> store_;  // Shared with the Disk, which outlives the service.
+
+  std::mutex reader_mutex_;
+  RecordReader reader_{runtime_.get_context(), *store_};
+
+  std::mutex job_mutex_;  // Guards the next two members.
+  std::optional<ArchiveRequest> pending_job_;
+  std::map<ArchiveRequest, Result<>> job_results_;  // A failure is reported once.
+  std::condition_variable_any job_condition_;
+  std::jthread maintenance_thread_;
+};
+
+}  // namespace kestrel::record

@@ -1,0 +1,322 @@
+#include "record/record_store.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "core/directory.h"
+#include "record/entry_reader.h"
+#include "storage/posix_open_file.h"
+
+namespace kestrel::record {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The record takes at most this part of the space that would be free without it. Three replicas
+/// and their feeds may share a disk.
+constexpr std::uint64_t kFreeSpaceDivisor = 4;
+constexpr std::uint64_t kMinFreeSegmentCount = 4;
+constexpr std::size_t kCopyBatchSize = 4 << 20;
+
+std::string format_generation_prefix(std::uint8_t generation) {
+  return fmt::format("generation-{}-", generation);
+}
+
+std::string format_generation_name(const Genesis& genesis) {
+  return fmt::format("{}{:016x}", format_generation_prefix(genesis.generation), genesis.id);
+}
+
+std::string format_engine_name(NodeId node_id) { return fmt::format("engine-{}", node_id.index); }
+
+Result<> rename_durably(const fs::path& path, const fs::path& new_path) {
+  if (::rename(path.c_str(), new_path.c_str()) != 0) {
+    return make_errno_error("cannot rename {} to {}", path.native(), new_path.native());
+  }
+  return sync_parent_directory(new_path);
+}
+
+/// Syncs each batch, so that no burst delays the log's syncs.
+Result<> copy_content(const fs::path& source_path, File& destination) {
+  const auto source = open_posix_file(source_path, O_RDONLY);
+  KESTREL_RETURN_IF_ERROR(source);
+  ByteBuffer batch(kCopyBatchSize);
+  for (std::uint64_t offset = 0;; offset += batch.size()) {
+    const auto size = (*source)->read(offset, batch);
+    KESTREL_RETURN_IF_ERROR(size);
+    KESTREL_RETURN_IF_ERROR(destination.write(offset, Bytes{batch}.first(*size)));
+    if (*size < batch.size()) {
+      return {};
+    }
+    KESTREL_RETURN_IF_ERROR(destination.sync());
+  }
+}
+
+Result<> write_verified_file(const RecordFile& target, const FileProducer& write_content) {
+  const auto file = open_posix_file(target.path, O_RDWR | O_CREAT | O_TRUNC);
+  KESTREL_RETURN_IF_ERROR(file);
+  KESTREL_RETURN_IF_ERROR(write_content(**file));
+  KESTREL_RETURN_IF_ERROR((*file)->sync());
+  (*file)->evict_cache(get_file_size(target.path));
+  const auto last_index = find_last_intact_index(target);
+  KESTREL_RETURN_IF_ERROR(last_index);
+  return *last_index == target.last_index
+             ? Result<>{}
+             : make_error("the copy {} is corrupt", target.path.native());
+}
+
+bool has_content(const RecordFiles& files, const FileExtent& extent) {
+  return extent.kind == FileKind::kSegment
+             ? has_entries(files, extent)
+             : std::ranges::any_of(files, [&](const RecordFile& file) {
+                 return file.kind == extent.kind && file.start_index == extent.start_index;
+               });
+}
+
+}  // namespace
+
+RecordStore::RecordStore(const Deployment& deployment, const NodeConfig& node,
+                         const Genesis& genesis, Metrics& metrics)
+    : config_{deployment.record},
+      min_free_size_{kMinFreeSegmentCount * deployment.cluster.replication.segment_bytes},
+      node_id_{node.id},
+      generation_{genesis.generation},
+      data_directory_{node.data_directory},
+      retained_directory_{data_directory_ / "record" / format_generation_name(genesis)},
+      archive_directory_{config_.archive_directory / format_generation_name(genesis) /
+                         format_engine_name(node.id)},
+      size_{metrics.add_gauge("record_bytes", "Size of the order record that is not archived")},
+      limit_{metrics.add_gauge("record_limit_bytes", "At this size it keeps no more files")},
+      dropped_count_{metrics.add_counter("record_dropped_files_total",
+                                         "Files that the order record could not keep")},
+      corruption_count_{metrics.add_counter("record_corrupt_files_total",
+                                            "Corrupt files found in the order record")} {}
+
+bool RecordStore::retain_file(const std::string& name) {
+  if (!config_.is_enabled) {
+    return false;
+  }
+  const auto move_file = [&]() -> Result<> {
+    if (!has_capacity()) {
+      return make_error("it has {} bytes, and its limit is {}; run `kestrel orders archive`",
+                        get_retained_size(), get_size_limit());
+    }
+    // The file is committed, and a segment has a successor that gives its end.
+    const auto files = list_live_files(data_directory_, UINT64_MAX);
+    KESTREL_RETURN_IF_ERROR(files);
+    const auto file = std::ranges::find(*files, data_directory_ / name, &RecordFile::path);
+    if (file == files->end() || file->last_index == UINT64_MAX) {
+      return make_error("the log has been replaced");
+    }
+    const fs::path new_path = retained_directory_ / file->format_name();
+    KESTREL_RETURN_IF_ERROR(create_durable_directories(retained_directory_));
+    const std::uint64_t added_size = get_file_size(file->path) - get_file_size(new_path);
+    KESTREL_RETURN_IF_ERROR(rename_durably(file->path, new_path));
+    const std::scoped_lock lock{mutex_};
+    size_.add(added_size);
+    last_intact_indexes_.erase(new_path);
+    return {};
+  };
+  const Result<> result = move_file();
+  if (!result) {
+    spdlog::error("the order record does not keep {}: {}", name, result.error().message);
+    const std::scoped_lock lock{mutex_};
+    dropped_count_.add();
+  }
+  return result.has_value();
+}
+
+void RecordStore::enforce_limit() {
+  const auto list_retained_files = [this] {
+    return list_stored_files(retained_directory_, FileLocation::kRetained).value_or(RecordFiles{});
+  };
+  std::error_code error;
+  std::uint64_t free_size = fs::space(data_directory_, error).available;
+  {
+    const std::scoped_lock lock{mutex_};
+    if (!std::exchange(is_measured_, true)) {
+      for (const RecordFile& file : list_retained_files()) {
+        size_.add(get_file_size(file.path));
+      }
+    }
+    const std::uint64_t disk_limit =
+        free_size < min_free_size_ ? 1 : (free_size + size_.get_value()) / kFreeSpaceDivisor;
+    limit_.set(!config_.is_enabled ? 0
+               : error             ? config_.quota_bytes
+                                   : std::min(config_.quota_bytes, disk_limit));
+  }
+  if (error || free_size >= min_free_size_ / 2) {
+    return;
+  }
+  for (const RecordFile& file : list_retained_files()) {
+    spdlog::error("deleting {}, because the disk has only {} free bytes", file.path.native(),
+                  free_size);
+    free_size += get_file_size(file.path);
+    remove_retained_file(file);
+    const std::scoped_lock lock{mutex_};
+    dropped_count_.add();
+    if (free_size >= min_free_size_) {
+      break;
+    }
+  }
+}
+
+// A file moves from live to retained to archived, so this order misses none.
+Result<RecordFiles> RecordStore::list_files(std::uint64_t readable_index) {
+  auto files = list_local_files(readable_index);
+  KESTREL_RETURN_IF_ERROR(files);
+  const auto archived_files = list_archived_files(generation_);
+  KESTREL_RETURN_IF_ERROR(archived_files);
+  files->insert(files->end(), archived_files->begin(), archived_files->end());
+  sort_files(*files);
+  return files;
+}
+
+Result<RecordFiles> RecordStore::list_local_files(std::uint64_t readable_index) {
+  RecordFiles files{RecordFile{}};
+  for (const auto& part : {list_live_files(data_directory_, readable_index),
+                           list_stored_files(retained_directory_, FileLocation::kRetained)}) {
+    KESTREL_RETURN_IF_ERROR(part);
+    files.insert(files.end(), part->begin(), part->end());
+  }
+  apply_corruption(files);
+  return files;
+}
+
+Result<RecordFiles> RecordStore::list_archived_files(std::uint8_t generation) {
+  std::vector<fs::path> directories;
+  std::error_code error;
+  for (fs::directory_iterator entry{config_.archive_directory, error}, end;
+       generation != generation_ && entry != end; entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(format_generation_prefix(generation))) {
+      directories.push_back(entry->path() / format_engine_name(node_id_));
+    }
+  }
+  if (directories.size() > 1) {
+    return make_error("{} has generation {} of several clusters",
+                      config_.archive_directory.native(), generation);
+  }
+  if (directories.empty() && generation != generation_) {
+    return RecordFiles{};
+  }
+  auto files = list_stored_files(directories.empty() ? archive_directory_ : directories.front(),
+                                 FileLocation::kArchived);
+  KESTREL_RETURN_IF_ERROR(files);
+  apply_corruption(*files);
+  return files;
+}
+
+void RecordStore::apply_corruption(RecordFiles& files) {
+  const std::scoped_lock lock{mutex_};
+  RecordFiles intact_files;
+  for (RecordFile& file : files) {
+    if (const auto entry = last_intact_indexes_.find(file.path);
+        entry != last_intact_indexes_.end()) {
+      file.last_index = std::min(file.last_index, entry->second);
+      if (file.last_index <= file.start_index) {
+        continue;
+      }
+    }
+    intact_files.push_back(std::move(file));
+  }
+  files = std::move(intact_files);
+  sort_files(files);
+}
+
+void RecordStore::mark_corrupt(const RecordFile& file) {
+  spdlog::error("{} is corrupt after index {}", file.path.native(), file.last_index);
+  const std::scoped_lock lock{mutex_};
+  last_intact_indexes_[file.path] = file.last_index;
+  corruption_count_.add();
+}
+
+Result<bool> RecordStore::verify_file(const RecordFile& file) {
+  return find_last_intact_index(file).map([&](std::optional<std::uint64_t> last_index) {
+    if (last_index != file.last_index) {
+      RecordFile intact_part = file;
+      intact_part.last_index = last_index.value_or(file.start_index);
+      mark_corrupt(intact_part);
+    }
+    return last_index == file.last_index;
+  });
+}
+
+Result<> RecordStore::add_file(const FileExtent& extent, const FileProducer& write_content) {
+  const bool is_retained = extent.location == FileLocation::kRetained;
+  const fs::path& directory = is_retained ? retained_directory_ : archive_directory_;
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
+  const fs::path path = directory / extent.format_name();
+  const RecordFile temporary{extent, directory / (format_node_name(node_id_) + kTemporarySuffix)};
+  const std::uint64_t old_size = get_file_size(path);
+  if (Result<> result = write_verified_file(temporary, write_content).and_then([&] {
+        return rename_durably(temporary.path, path);
+      });
+      !result) {
+    ::unlink(temporary.path.c_str());
+    return result;
+  }
+  const std::scoped_lock lock{mutex_};
+  size_.add(is_retained ? get_file_size(path) - old_size : 0);
+  last_intact_indexes_.erase(path);
+  return {};
+}
+
+Result<> RecordStore::archive_files(std::uint64_t end_index, std::uint64_t readable_index,
+                                    Bytes genesis_image, const std::function<bool()>& should_stop) {
+  KESTREL_RETURN_IF_ERROR(add_file({.location = FileLocation::kArchived}, [&](File& file) {
+    return file.write(
+        0, encode_checksummed_file(replication::kCheckpointVersions.newest, genesis_image));
+  }));
+  const auto files = list_files(readable_index);
+  KESTREL_RETURN_IF_ERROR(files);
+  RecordFiles unverified_files;
+  std::ranges::copy_if(*files, std::back_inserter(unverified_files), [](const RecordFile& file) {
+    return file.location == FileLocation::kArchived;
+  });
+  for (const RecordFile& file : *files) {
+    const bool is_needed = file.kind == FileKind::kSegment ? file.start_index < end_index
+                                                           : file.start_index <= end_index;
+    if (!is_needed || file.location == FileLocation::kArchived || file.path.empty()) {
+      continue;
+    }
+    if (should_stop()) {
+      return make_error("the replica is stopping");
+    }
+    // Another replica may have archived the same content, which this one then relies on.
+    std::erase_if(unverified_files, [&](const RecordFile& other) {
+      return other.kind == file.kind && other.start_index <= file.last_index &&
+             other.last_index >= file.start_index && verify_file(other).has_value();
+    });
+    auto archived_files = list_archived_files(generation_);
+    KESTREL_RETURN_IF_ERROR(archived_files);
+    std::erase_if(*archived_files, [&](const RecordFile& other) {
+      return std::ranges::count(unverified_files, other.path, &RecordFile::path) > 0;
+    });
+    KESTREL_RETURN_IF_ERROR(archive_file(file, *archived_files));
+  }
+  return {};
+}
+
+Result<> RecordStore::archive_file(const RecordFile& file, const RecordFiles& archived_files) {
+  if (!has_content(archived_files, file)) {
+    FileExtent extent = file;
+    extent.location = FileLocation::kArchived;
+    if (Result<> result = add_file(extent, std::bind_front(copy_content, file.path)); !result) {
+      std::ignore = verify_file(file);  // The next attempt then copies its intact part.
+      return result;
+    }
+  }
+  if (file.location == FileLocation::kRetained) {
+    remove_retained_file(file);
+  }
+  return {};
+}
+
+void RecordStore::remove_retained_file(const RecordFile& file) {
+  const std::uint64_t size = get_file_size(file.path);
+  if (::unlink(file.path.c_str()) == 0) {
+    const std::scoped_lock lock{mutex_};
+    size_.set(size_.get_value() - std::min(size, size_.get_value()));
+  }
+}
+
+}  // namespace kestrel::record

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "config/deployment.h"
+#include "core/metrics.h"
+#include "core/reference_data.h"
+#include "record/record_files.h"
+#include "storage/disk.h"
+
+namespace kestrel::record {
+
+/// Writes the content of a new file.
+using FileProducer = std::function<Result<>(File&)>;
+
+/// The files of one engine replica's order record. Any thread may call any method, and all block.
+class RecordStore {
+ public:
+  RecordStore(const Deployment& deployment, const NodeConfig& node, const Genesis& genesis,
+              Metrics& metrics);
+
+  /// Moves the file `name` of the data directory into the record. Returns false, and leaves it, if
+  /// the record is disabled or full. It is the Disk's retire handler.
+  [[nodiscard]] bool retain_file(const std::string& name);
+  /// Measures the record and its disk. If that is about to fill, deletes the oldest retained files.
+  void enforce_limit();
+  [[nodiscard]] bool has_capacity() const { return size_.get_value() < limit_.get_value(); }
+  [[nodiscard]] std::uint64_t get_retained_size() const { return size_.get_value(); }
+  [[nodiscard]] std::uint64_t get_size_limit() const { return limit_.get_value(); }
+
+  /// Lists the current generation's files in every location, without their known corrupt parts.
+  [[nodiscard]] Result<RecordFiles> list_files(std::uint64_t readable_index);
+  /// As above, but does not access the archive, which may be remote.
+  [[nodiscard]] Result<RecordFiles> list_local_files(std::uint64_t readable_index);
+  [[nodiscard]] Result<RecordFiles> list_archived_files(std::uint8_t generation);
+  /// `file` is intact only through its `last_index`, and a checkpoint not at all.
+  void mark_corrupt(const RecordFile& file);
+
+  /// Durably adds a retained or archived file, after it has read it back.
+  [[nodiscard]] Result<> add_file(const FileExtent& extent, const FileProducer& write_content);
+  /// Makes the archive have every file that starts before `end_index`, and the checkpoint there.
+  /// Only then it deletes the retained ones. `genesis_image` is the checkpoint 0.
+  [[nodiscard]] Result<> archive_files(std::uint64_t end_index, std::uint64_t readable_index,
+                                       Bytes genesis_image,
+                                       const std::function<bool()>& should_stop);
+
+ private:
+  void apply_corruption(RecordFiles& files);
+  /// Marks `file` if it is corrupt.
+  [[nodiscard]] Result<bool> verify_file(const RecordFile& file);
+  [[nodiscard]] Result<> archive_file(const RecordFile& file, const RecordFiles& archived_files);
+  void remove_retained_file(const RecordFile& file);
+
+  const RecordConfig config_;
+  const std::uint64_t min_free_size_;
+  const NodeId node_id_;
+  const std::uint8_t generation_;
+  const std::filesystem::path data_directory_;
+  const std::filesystem::path retained_directory_;
+  const std::filesystem::path archive_directory_;
+
+  std::mutex mutex_;  // Guards the members below, and the writes of the metrics.
+  std::map<std::filesystem::path, std::uint64_t> last_intact_indexes_;
+  bool is_measured_ = false;
+  Metric& size_;
+  Metric& limit_;
+  Metric& dropped_count_;
+  Metric& corruption_count_;
+};
+
+}  // namespace kestrel::record
