@@ -92,6 +92,7 @@ class AccountPort {
   /// See Ownership.
   virtual void on_client_detached(Account& account) = 0;
   [[nodiscard]] virtual bool has_detached_reductions(AccountId account_id) const = 0;
+  [[nodiscard]] virtual std::size_t count_acquiring_accounts() const = 0;
   /// Cancels every order, for cancel on disconnect.
   virtual void cancel_all_orders(Account& account) = 0;
 };

@@ -87,6 +87,9 @@ class Gateway final : public Node,
   [[nodiscard]] bool has_unanswered_requests(const Account& account) override;
   void reject_held_requests(Account& account) override;
   void on_client_detached(Account& account) override { ownership_.on_client_detached(account); }
+  std::size_t count_acquiring_accounts() const override {
+    return ownership_.count_acquiring_accounts();
+  }
   bool has_detached_reductions(AccountId account_id) const override {
     return ownership_.has_detached_reductions(account_id);
   }

@@ -15,6 +15,9 @@ constexpr std::size_t kMaxAccountsPerPoll = 16;  // The last login of a poll may
 // While output waits for longer, one login passes in each kMaxAdmissionInterval.
 constexpr Duration kMaxOutputDelay = 10ms;
 constexpr Duration kMaxAdmissionInterval = 1ms;
+// The replies for more accounts can arrive together, and delay the heartbeats until clients leave.
+constexpr std::size_t kMaxAcquiringAccountCount = 1'024;
+constexpr Duration kMaxAcquisitionWait = 100ms;
 constexpr std::size_t kMaxAbandonedLoginCount = 1024;
 constexpr Duration kReductionTimeout = 50ms;
 // The client libraries request this session before they leave a working one for this gateway.
@@ -142,6 +145,11 @@ void LoginAdmission::run_timers() {
 bool LoginAdmission::must_wait_for_output() const {
   return sessions_.get_output_delay() >= kMaxOutputDelay &&
          now_.monotonic - admission_time_ < kMaxAdmissionInterval;
+}
+
+bool LoginAdmission::must_wait_for_earlier_logins() const {
+  return now_.monotonic - admission_time_ < kMaxAcquisitionWait &&
+         context_.accounts.count_acquiring_accounts() >= kMaxAcquiringAccountCount;
 }
 
 bool LoginAdmission::must_wait_for_reductions(const PendingLogin& login) const {

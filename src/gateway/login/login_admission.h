@@ -15,8 +15,8 @@ namespace kestrel::gateway {
 ///
 /// A login waits for its read barrier, so that it is checked with every credential committed before
 /// it, and then possibly for the throttle of its address. has_due_logins is the gate that each new
-/// session passes. Logins use the time that the sessions leave: while their output is late, only a
-/// minimum rate passes. See journal/failover-storms.md.
+/// session passes. Logins use the time that the sessions leave: while their output is late, or many
+/// accounts are being acquired, only a minimum rate passes. See journal/failover-storms.md.
 class LoginAdmission {
  public:
   /// Receives each authenticated login. Its connection is null if it closed behind a cancel.
@@ -38,7 +38,8 @@ class LoginAdmission {
   [[nodiscard]] bool has_due_logins() const {
     return !waiting_logins_.empty() &&
            context_.stream.has_passed_read_barrier(waiting_logins_.front().barrier) &&
-           !must_wait_for_output() && !must_wait_for_reductions(waiting_logins_.front());
+           !must_wait_for_output() && !must_wait_for_earlier_logins() &&
+           !must_wait_for_reductions(waiting_logins_.front());
   }
   /// Decides a bounded share of the due logins.
   void decide_due_logins();
@@ -46,6 +47,7 @@ class LoginAdmission {
 
  private:
   [[nodiscard]] bool must_wait_for_output() const;
+  [[nodiscard]] bool must_wait_for_earlier_logins() const;
   /// Returns whether `login` would drop the reductions of a client that has left. It delays the
   /// logins behind it too, but only for a bounded time.
   [[nodiscard]] bool must_wait_for_reductions(const PendingLogin& login) const;

@@ -110,6 +110,7 @@ class EngineLink {
     }
   }
 
+  [[nodiscard]] std::size_t count_fencing_accounts() const { return fences_.size(); }
   [[nodiscard]] bool has_waiting_fence(AccountId account_id) const {
     const auto entry = fences_.find(account_id);
     return entry != fences_.end() && entry->second.waiting;

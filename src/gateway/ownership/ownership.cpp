@@ -317,6 +317,13 @@ bool Ownership::has_detached_reductions(AccountId account_id) const {
          });
 }
 
+std::size_t Ownership::count_acquiring_accounts() const {
+  const auto& engines = context_.engines;
+  return candidates_.size() +
+         std::ranges::min_element(engines, {}, &EngineLink::count_fencing_accounts)
+             ->count_fencing_accounts();
+}
+
 void Ownership::cancel_all_orders(Account& account) {
   const bool is_moved = account.get_state() == AccountState::kMoved;
   if (account.get_epoch() == Epoch{}) {

@@ -57,6 +57,9 @@ class Ownership {
   void on_client_detached(Account& account);
   /// Returns whether such a client's reductions would be lost if a login took `account_id` now.
   [[nodiscard]] bool has_detached_reductions(AccountId account_id) const;
+  /// Counts the accounts that await their grant, or their fence at the least loaded engine, so that
+  /// an engine that is down does not raise the result.
+  [[nodiscard]] std::size_t count_acquiring_accounts() const;
 
   /// Cancels every order, for cancel on disconnect. If the account has moved, the cancel waits for
   /// `login_timeout`, so that it takes effect only at engines that the new owner failed to fence.

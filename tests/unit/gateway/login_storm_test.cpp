@@ -53,6 +53,48 @@ TEST_F(LoginStormTest, LoginsPassAtTheMinimumRateWhileOutputIsLate) {
   EXPECT_GT(clients.back().get_heartbeat_count(), 0);
 }
 
+class LargeLoginStormTest : public LoginStormTest {
+ protected:
+  static constexpr std::size_t kLoginCount = 20;
+
+  LargeLoginStormTest() {
+    for (std::uint32_t index = 0; index < kLoginCount; ++index) {
+      Login login{make_credential(fmt::format("B{}", index))};
+      for (std::uint32_t offset = 0; offset < 128; ++offset) {
+        login.account_ids.push_back(AccountId{100 + 128 * index + offset});
+        genesis.accounts.push_back({login.account_ids.back(), Money{1000}});
+      }
+      genesis.logins.push_back(std::move(login));
+    }
+  }
+
+  void connect_brokers() {
+    for (std::size_t index = 0; index < kLoginCount; ++index) {
+      clients_.push_back(connect_client(make_login(fmt::format("B{}", index))));
+    }
+    get_cluster().run_for(50ms);
+  }
+
+  std::deque<TestClient> clients_;
+};
+
+TEST_F(LargeLoginStormTest, LoginsPassAtTheMinimumRateWhile1024AccountsAreUnfenced) {
+  delay_input_from(Role::kEngine);
+  connect_brokers();
+  EXPECT_EQ(get_metric("gateway_sessions"), 1024 / 128);
+  get_cluster().run_for(100ms);
+  EXPECT_EQ(get_metric("gateway_sessions"), 1024 / 128 + 1);
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(50ms);
+  EXPECT_EQ(get_metric("gateway_accounts"), 128 * kLoginCount);
+}
+
+TEST_F(LargeLoginStormTest, OneUnreachableEngineDelaysNoLogin) {
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
+  connect_brokers();
+  EXPECT_EQ(get_metric("gateway_sessions"), kLoginCount);
+}
+
 TEST_F(LoginStormTest, AnnouncesALongerHeartbeatIntervalOnlyToNumberedLogins) {
   TestClient unnumbered = connect_client(make_login("LARGE"));
   TestClient numbered = connect_client(make_numbered_login("TRADER", {.run = 1, .number = 1}));
