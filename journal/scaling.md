@@ -12,3 +12,6 @@ tells a replica's peers of its crash. So it cannot answer these:
 
 The first cluster has 2 engines and 6 gateways, the least that shows a doubling and a power loss, and finds what
 to fix. The full size runs once, afterwards.
+
+The second has one engine and 24 gateways. It asks whether an engine's machine can take the packet rate of the full size, which
+loopback cannot show, and whether a minimum send interval is needed for that.
