@@ -32,3 +32,12 @@ a second silent gateway in the seconds after a first. A crashed process closes i
 `kestrel bench --gateways 3 --sessions per-account --account-count 40000 --rate 20000 --fault gateway-crash`, on four CPUs of a loaded host.
 Before, the first logins had not completed after 50 s in any of three runs. Afterwards they took 3.2, 3.7 and 3.9 s, and the crashed gateway's accounts
 traded again after 5.5, 7.9 and 8.7 s, with 323, 1,715 and 1,784 timeouts and no refusal. On 32 cores at 3M orders/s, neither version finished a run within 45 s.
+
+## Logins of many accounts
+
+With broker logins of 250 accounts, 4 gateways and 8 engines on four CPUs, 100,000 accounts logged in within 2.5 s and 300,000 never did (two runs).
+Output was not late when the logins passed, because their cost arrives later, as replies: 16,000 accounts of a gateway were in flight, datagrams were dropped,
+and clients left after 300 ms of silence and repeated everything elsewhere. The sequencer granted 738,000 epochs in 20 s.
+
+A gateway now admits logins only while fewer than 1,024 accounts await their grant or their fences. It counts the engine with the fewest, so one that is down delays no login.
+The 300,000 then took 9.1 s, with 6% repeated. On those four CPUs 999,000 still did not finish in 60 s: beyond 500 sessions, a gateway with an eighth of a CPU misses its heartbeats.
