@@ -14,6 +14,7 @@
 
 #include "accounts/account_service.h"
 #include "channel/channel_client.h"
+#include "channel/channel_table.h"
 #include "core/heap.h"
 #include "io/event_loop.h"
 #include "sequencer/sequencer_node.h"
@@ -24,9 +25,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t kAccountCount = 400'000;
-constexpr std::uint16_t kGatewayCount = 100;
-constexpr std::uint16_t kEngineCount = 32;
+struct Topology {
+  std::uint32_t account_count = 0;  // A multiple of `gateway_count`.
+  std::uint16_t gateway_count = 0;
+  std::uint16_t engine_count = 0;
+};
+
+constexpr Topology kTargetTopology{400'000, 100, 32};
+constexpr Topology kSmokeTopology{400, 4, 2};
 constexpr std::size_t kStubThreadCount = 4;  // For each of the two kinds of stub.
 constexpr Duration kStubInterval = 1ms;      // As batched sends across hosts.
 constexpr Duration kWarmupDuration = 1s;
@@ -36,25 +42,27 @@ constexpr Duration kPauseDuration = 1s;  // The replicas' memory holds 0.4 s at 
 constexpr Duration kCatchUpTimeout = 4s;
 
 /// Accounts are Zipf-distributed with exponent 1, in a random order.
-std::vector<Trade> generate_trades() {
+std::vector<Trade> generate_trades(std::uint32_t account_count) {
   std::mt19937_64 random{std::random_device{}()};
-  std::vector<std::uint32_t> account_ids(kAccountCount);
+  std::vector<std::uint32_t> account_ids(account_count);
   std::iota(account_ids.begin(), account_ids.end(), 0);
   std::ranges::shuffle(account_ids, random);
-  const auto draw_party = [&] {
-    const double rank = std::pow(kAccountCount, std::uniform_real_distribution{}(random));
+  const auto draw_party = [&](std::uint64_t price) {
+    const double rank = std::pow(account_count, std::uniform_real_distribution{}(random));
     return TradeParty{AccountId{account_ids[static_cast<std::size_t>(rank) - 1]},
-                      OrderId(random() % 1'000'000), Price(random() % 1'000'000)};
+                      OrderId(random() % 1'000'000), Price(price + random() % 10'000)};
   };
   std::vector<Trade> trades(2'000'000);
-  for (std::size_t index = 0; index < trades.size(); ++index) {
-    trades[index] = {.instrument_id = InstrumentId(random() % 6000),
-                     .match_number = MatchNumber{index},
-                     .time = WallTime{index * 100ns},
-                     .quantity = static_cast<Quantity>(1 + random() % 1000),
-                     .price = Price(random() % 1'000'000),
-                     .maker = draw_party(),
-                     .taker = draw_party()};
+  for (Trade& trade : trades) {
+    const std::uint64_t price = 1 + random() % 1'000'000;
+    const bool is_maker_buying = random() % 2 == 0;
+    trade = {.maker_side = is_maker_buying ? Side::kBuy : Side::kSell,
+             .taker_side = is_maker_buying ? Side::kSell : Side::kBuy,
+             .instrument_id = InstrumentId(random() % 6000),
+             .quantity = static_cast<Quantity>(1 + random() % 1000),
+             .price = Price(price),
+             .maker = draw_party(price),
+             .taker = draw_party(price)};
   }
   return trades;
 }
@@ -78,36 +86,53 @@ void wait_until(const auto& condition, const char* description) {
   }
 }
 
-/// Sends its share of the trades through a channel, unless the sequencer applies back-pressure.
+/// The responder of an engine group. It sends its share of the trades, unless the sequencer applies
+/// back-pressure.
 class EngineStub final : public Node {
  public:
   EngineStub(const NodeContext& context, std::span<const Trade> trades, double trade_rate)
-      : channel_{context, make_sequencer_node()},
+      : router_{context},
+        sender_{context, router_, channel_.peer, channel_.state},
         window_bytes_{context.config.channel.window_bytes},
+        first_match_number_{std::uint64_t{context.node_id.index} << 56},
         trades_{trades},
         trade_rate_{trade_rate} {}
 
   void on_datagram(const Datagram& datagram, ClockReading now) override {
-    std::ignore = channel_.on_datagram(datagram, now.monotonic);
+    const auto segment = router_.route_datagram(datagram, 0);
+    if (segment && segment->type == SegmentType::kAck && sender_.on_ack(*segment, now.monotonic)) {
+      channel_.state.outbound.confirm_messages(load_value<Ack>(segment->bytes).received_count);
+    }
   }
 
   void on_poll(ClockReading now) override {
-    start_time_ = start_time_.value_or(now.monotonic);
+    MessageQueue& queue = channel_.state.outbound;
     const auto due_count =
-        static_cast<std::size_t>((now.monotonic - *start_time_) / 1.0s * trade_rate_);
-    while (sent_count_ < due_count && channel_.get_unconfirmed_bytes() < window_bytes_) {
-      channel_.send_message(trades_[sent_count_++ % trades_.size()]);
+        start_time_ ? static_cast<std::size_t>((now.monotonic - *start_time_) / 1.0s * trade_rate_)
+                    : 0;
+    while (queue.get_end_count() < due_count && queue.get_size() < window_bytes_) {
+      Trade trade = trades_[queue.get_end_count() % trades_.size()];
+      trade.match_number = MatchNumber{first_match_number_ + queue.get_end_count()};
+      trade.time = now.wall + queue.get_end_count() % 1024 * 1us;
+      queue.push_message(trade);
     }
-    channel_.on_poll(now);
+    start_time_ = start_time_ || !is_trading ? start_time_ : now.monotonic;
+    queue.stamp_messages(now.wall);
+    std::ignore = sender_.send_messages(queue.get_end_count(), now.monotonic);
+    sender_.run_timers(0, {}, now.monotonic);
   }
 
+  static inline std::atomic<bool> is_trading = false;
+
  private:
-  ChannelClient channel_;
+  Channel channel_{make_sequencer_node()};
+  SegmentRouter router_;
+  ChannelSender sender_;
   std::uint64_t window_bytes_;
+  std::uint64_t first_match_number_;
   std::span<const Trade> trades_;
   double trade_rate_;
   std::optional<MonotonicTime> start_time_;
-  std::size_t sent_count_ = 0;
 };
 
 /// Acquires its share of the accounts, and checks that their chains arrive whole.
@@ -116,9 +141,11 @@ class GatewayStub final : public Node {
   explicit GatewayStub(const NodeContext& context)
       : channel_{context, make_sequencer_node()},
         receiver_{context, [this](EventSpan events, Sequence) { check_events(events); }},
-        chain_heads_(kAccountCount / kGatewayCount),
+        gateway_count_(context.config.gateway_count),
+        chain_heads_(context.genesis.accounts.size() / gateway_count_),
         event_count_{context.metrics.add_counter("events", "Events received")} {
-    for (std::uint32_t id = context.node_id.index; id < kAccountCount; id += kGatewayCount) {
+    for (std::uint32_t id = context.node_id.index; id < context.genesis.accounts.size();
+         id += gateway_count_) {
       channel_.send_message(AcquireRequest{.account_id = AccountId{id}});
     }
   }
@@ -139,7 +166,7 @@ class GatewayStub final : public Node {
  private:
   void check_events(EventSpan events) {
     for (const StreamEvent& event : events) {
-      Sequence& head = chain_heads_[to_underlying(event.account_id) / kGatewayCount];
+      Sequence& head = chain_heads_[to_underlying(event.account_id) / gateway_count_];
       KESTREL_ASSERT(event.previous_sequence == head, "event {} breaks its chain", event.sequence);
       head = event.sequence;
     }
@@ -148,31 +175,38 @@ class GatewayStub final : public Node {
 
   ChannelClient channel_;
   StreamReceiver receiver_;
+  std::uint32_t gateway_count_;
   std::vector<Sequence> chain_heads_;
   Metric& event_count_;
 };
 
 class Cluster {
  public:
-  explicit Cluster(std::size_t mtu) {
+  Cluster(Topology topology, std::size_t mtu) {
     std::random_device random;
-    directory_ = fs::temp_directory_path() / fmt::format("kestrel-benchmark-{:08x}", random());
+    const std::string name = fmt::format("kestrel-benchmark-{:08x}", random());
+    directory_ = fs::temp_directory_path() / name;
+    marker_directory_ = "/dev/shm" / fs::path{name + "-markers"};
+    fs::create_directories(marker_directory_);
     deployment_.hosts = {{"local", fmt::format("127.{}.{}.1", 1 + random() % 254, random() % 256)}};
     ClusterConfig& config = deployment_.cluster;
     config.mtu = mtu;
+    config.gateway_count = topology.gateway_count;
+    config.engine_count = topology.engine_count;
+    genesis_.engine_count = topology.engine_count;
     config.stream.fanout = StreamFanout::kPartitioned;
     config.stream.retention_event_count = 1'200'000;  // 100 ms at the design target.
     config.replication.leader_timeout = 1s;
     config.stream.silence_timeout = 2s;
-    for (std::uint32_t id = 0; id < kAccountCount; ++id) {
+    for (std::uint32_t id = 0; id < topology.account_count; ++id) {
       genesis_.accounts.push_back({AccountId{id}});
     }
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
       add_nodes(make_sequencer_node(index), 1);
     }
     add_nodes({Role::kAccountService}, config.account_service_count);
-    add_nodes({Role::kGateway}, kGatewayCount);
-    add_nodes({Role::kAdmin}, kEngineCount);  // An unreplicated role can use a ChannelClient.
+    add_nodes({Role::kGateway}, topology.gateway_count);
+    add_nodes({Role::kEngine}, topology.engine_count);
   }
 
   ~Cluster() {
@@ -182,6 +216,7 @@ class Cluster {
     }
     processes_.clear();
     fs::remove_all(directory_);
+    fs::remove_all(marker_directory_);
   }
 
   /// Runs each node of `role` on an event loop of its own.
@@ -190,7 +225,7 @@ class Cluster {
     for (Process* process : open_processes(role)) {
       const std::string name = format_node_name(process->context->node_id);
       reserve_heap(96 << 20);  // For the ledgers, as a node does.
-      process->disk = open_posix_disk(directory_ / name, directory_ / name / "marker").value();
+      process->disk = open_posix_disk(directory_ / name, marker_directory_ / name).value();
       process->node = std::make_unique<StoringNode>(*process->context, *process->disk);
       process->thread = std::jthread{[process] { process->loop->run(*process->node); }};
       const auto [node_role, replica_index, index] = process->context->node_id;
@@ -281,6 +316,7 @@ class Cluster {
         };
         while (process->transport->receive_unicast(deliver) == BatchStatus::kFull) {
         }
+        process->transport->get_scheduler().start_flush(now.monotonic);
         process->node->on_poll(now);
         process->transport->flush();
       }
@@ -289,26 +325,31 @@ class Cluster {
   }
 
   fs::path directory_;
+  fs::path marker_directory_;
   Deployment deployment_;
   Genesis genesis_;
   std::map<NodeId, Process> processes_;
   std::vector<std::jthread> stub_threads_;
 };
 
-void start_trading(Cluster& cluster, std::span<const Trade> trades, double report_rate) {
+void start_trading(Cluster& cluster, Topology topology, std::span<const Trade> trades,
+                   double report_rate) {
   cluster.start_nodes<SequencerNode>(Role::kSequencer);
   cluster.start_nodes<AccountService>(Role::kAccountService);
+  const std::size_t share = trades.size() / topology.engine_count;
+  EngineStub::is_trading = false;  // The sequencer serves gateways once the engines have probed it.
+  cluster.start_stubs(Role::kEngine, [&](const NodeContext& context) {
+    return std::make_unique<EngineStub>(context,
+                                        trades.subspan(context.node_id.index * share, share),
+                                        report_rate / 2 / topology.engine_count);
+  });
   cluster.start_stubs(Role::kGateway, [](const NodeContext& context) {
     return std::make_unique<GatewayStub>(context);
   });
-  wait_until([&] { return cluster.sum_metric(Role::kGateway, "events") == kAccountCount; },
-             "the logins");
-  const std::size_t share = trades.size() / kEngineCount;
-  cluster.start_stubs(Role::kAdmin, [&](const NodeContext& context) {
-    return std::make_unique<EngineStub>(context,
-                                        trades.subspan(context.node_id.index * share, share),
-                                        report_rate / 2 / kEngineCount);
-  });
+  const auto count_events = [&] { return cluster.sum_metric(Role::kGateway, "events"); };
+  wait_until([&] { return count_events() == topology.account_count; }, "the logins");
+  EngineStub::is_trading = true;
+  wait_until([&] { return count_events() > topology.account_count; }, "the first report");
 }
 
 double measure_mean_lag(const Cluster& cluster) {
@@ -333,22 +374,40 @@ Duration measure_catch_up(Cluster& cluster, double report_rate) {
   return read_clocks().monotonic - start_time;
 }
 
-/// A thread name's counter is the CPU time in ns of its busiest thread, for each report that the
-/// gateways received.
-void run_sequencer(benchmark::State& state) {
+/// The byte counts are UDP payloads, with the trailers.
+std::map<std::string, std::uint64_t> read_counts(const Cluster& cluster) {
+  const auto sum_bytes = [&](Role role) {
+    return cluster.sum_metric(role, "udp_bytes_received_total");
+  };
+  return {{"reports", cluster.sum_metric(Role::kGateway, "events")},
+          {"bytes_to_gateways", sum_bytes(Role::kGateway)},
+          {"bytes_to_sequencers", sum_bytes(Role::kSequencer)},
+          {"bytes_to_services", sum_bytes(Role::kAccountService)},
+          {"retransmits", cluster.sum_metric(Role::kSequencer, "replay_retransmitted_events_total")}};
+}
+
+/// A thread name's counter is the CPU time in ns of its busiest thread. It and those of read_counts
+/// are for each report that the gateways received.
+void run_sequencer(benchmark::State& state, Topology topology) {
   spdlog::set_level(spdlog::level::err);
-  const std::vector<Trade> trades = generate_trades();
-  Cluster cluster(state.range(1));
-  const double report_rate = 1e6 * static_cast<double>(state.range(0));
-  start_trading(cluster, trades, report_rate);
+  const std::vector<Trade> trades = generate_trades(topology.account_count);
+  Cluster cluster(topology, state.range(1));
+  const double report_rate = 1e3 * static_cast<double>(state.range(0));
+  start_trading(cluster, topology, trades, report_rate);
   std::this_thread::sleep_for(kWarmupDuration);
 
   const auto start_times = read_thread_times();
-  const std::uint64_t start_count = cluster.sum_metric(Role::kGateway, "events");
+  const auto start_counts = read_counts(cluster);
   for ([[maybe_unused]] auto iteration : state) {
     state.counters["service_lag"] = measure_mean_lag(cluster);
   }
-  const std::uint64_t report_count = cluster.sum_metric(Role::kGateway, "events") - start_count;
+  const auto end_counts = read_counts(cluster);
+  const std::uint64_t report_count = end_counts.at("reports") - start_counts.at("reports");
+  for (const auto& [name, count] : end_counts) {
+    if (name != "reports") {
+      state.counters[name] = static_cast<double>(count - start_counts.at(name)) / report_count;
+    }
+  }
   for (const auto& [thread, time_ns] : read_thread_times()) {
     if (const double cost = (time_ns - start_times.at(thread)) / report_count; cost >= 2) {
       state.counters[thread.first] = std::max<double>(state.counters[thread.first], cost);
@@ -358,12 +417,17 @@ void run_sequencer(benchmark::State& state) {
   state.counters["catch_up_ms"] = measure_catch_up(cluster, report_rate) / 1.0ms;
   state.counters["gaps"] = cluster.sum_metric(Role::kGateway, "stream_gaps_total");
 }
-BENCHMARK(run_sequencer)
-    ->ArgNames({"million_reports", "mtu"})
-    ->ArgsProduct({{4, 8, 10, 12}, {32'768, 9000, 1500}})
-    ->Iterations(1)
-    ->UseRealTime()
-    ->Unit(benchmark::kMillisecond);
+
+void set_options(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgNames({"thousand_reports", "mtu"})->Iterations(1)->UseRealTime();
+  benchmark->Unit(benchmark::kMillisecond);
+}
+
+// 30 million orders/s make 13.4 million reports/s. The last rate is an overload.
+BENCHMARK_CAPTURE(run_sequencer, target, kTargetTopology)
+    ->Apply(set_options)
+    ->ArgsProduct({{2000, 4000, 8000, 13'400, 30'000}, {32'768, 9000, 1500}});
+BENCHMARK_CAPTURE(run_sequencer, smoke, kSmokeTopology)->Apply(set_options)->Args({10, 1500});
 
 }  // namespace
 }  // namespace kestrel

@@ -91,11 +91,14 @@ class Workload {
 };
 
 void join_stream(StreamSubscriber& subscriber) {
-  const RangeHeader header;
-  for (const MessageKind kind : {MessageKind::kStream, MessageKind::kReferenceReply}) {
-    subscriber.on_datagram({make_sequencer_node(), kind, to_bytes(header)}, {});
+  const auto deliver_message = [&](MessageKind kind, const auto& message) {
+    subscriber.on_datagram({make_sequencer_node(), kind, to_bytes(message)}, {});
     subscriber.on_poll({});
-  }
+  };
+  deliver_message(MessageKind::kStream, RangeHeader{});
+  deliver_message(MessageKind::kStatusReply, StatusReply{.is_leader = true});
+  deliver_message(MessageKind::kReferenceReply, RangeHeader{});
+  KESTREL_ASSERT(subscriber.is_ready(), "the subscriber has not joined the stream");
 }
 
 void receive_at_gateway(benchmark::State& state) {

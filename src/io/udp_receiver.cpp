@@ -62,6 +62,7 @@ UdpReceiver::UdpReceiver(FileDescriptor socket, std::size_t min_batch_size, Metr
       batch_size_{min_batch_size},
       slots_{std::make_unique<Slot[]>(kMaxBatchSize)},
       receive_count_{metrics.add_counter("udp_packets_received_total", "UDP packets received")},
+      byte_count_{metrics.add_counter("udp_bytes_received_total", "UDP payload bytes received")},
       overflow_count_{metrics.add_counter("udp_receive_drops_total",
                                           "Datagrams that the kernel dropped at a receive buffer")},
       error_count_{metrics, "udp_receive_errors_total", "Failed or truncated UDP reads"} {
@@ -111,6 +112,7 @@ void UdpReceiver::append_packets(std::size_t index) {
   const std::size_t segment_size =
       find_control_value(header, SOL_UDP, UDP_GRO).value_or(message_size);
   Bytes remainder = Bytes{slots_[index].buffer}.first(message_size);
+  byte_count_.add(message_size);
   while (!remainder.empty()) {
     const std::size_t packet_size = std::min(segment_size, remainder.size());
     packets_.push_back({remainder.first(packet_size), slots_[index].source_address});

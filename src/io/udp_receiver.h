@@ -60,6 +60,7 @@ class UdpReceiver {
   std::vector<Packet> packets_;
   std::uint32_t kernel_drop_count_ = 0;
   Metric& receive_count_;
+  Metric& byte_count_;
   Metric& overflow_count_;
   WarningCounter error_count_;
 };
