@@ -8,7 +8,6 @@
 
 #include <deque>
 #include <fstream>
-#include <numeric>
 #include <random>
 #include <thread>
 
@@ -19,6 +18,7 @@
 #include "io/event_loop.h"
 #include "sequencer/sequencer_node.h"
 #include "storage/posix_disk.h"
+#include "trade_generator.h"
 
 namespace kestrel {
 namespace {
@@ -35,37 +35,11 @@ constexpr Topology kTargetTopology{400'000, 100, 32};
 constexpr Topology kSmokeTopology{400, 4, 2};
 constexpr std::size_t kStubThreadCount = 4;  // For each of the two kinds of stub.
 constexpr Duration kStubInterval = 1ms;      // As batched sends across hosts.
-constexpr Duration kWarmupDuration = 1s;
+constexpr Duration kWarmupDuration = 3s;  // The replicas' memory has then reached its size.
 constexpr Duration kMeasuredDuration = 2s;
 constexpr Duration kSampleInterval = 5ms;
-constexpr Duration kPauseDuration = 1s;  // The replicas' memory holds 0.4 s at the design target.
+constexpr Duration kPauseDuration = 1s;
 constexpr Duration kCatchUpTimeout = 4s;
-
-/// Accounts are Zipf-distributed with exponent 1, in a random order.
-std::vector<Trade> generate_trades(std::uint32_t account_count) {
-  std::mt19937_64 random{std::random_device{}()};
-  std::vector<std::uint32_t> account_ids(account_count);
-  std::iota(account_ids.begin(), account_ids.end(), 0);
-  std::ranges::shuffle(account_ids, random);
-  const auto draw_party = [&](std::uint64_t price) {
-    const double rank = std::pow(account_count, std::uniform_real_distribution{}(random));
-    return TradeParty{AccountId{account_ids[static_cast<std::size_t>(rank) - 1]},
-                      OrderId(random() % 1'000'000), Price(price + random() % 10'000)};
-  };
-  std::vector<Trade> trades(2'000'000);
-  for (Trade& trade : trades) {
-    const std::uint64_t price = 1 + random() % 1'000'000;
-    const bool is_maker_buying = random() % 2 == 0;
-    trade = {.maker_side = is_maker_buying ? Side::kBuy : Side::kSell,
-             .taker_side = is_maker_buying ? Side::kSell : Side::kBuy,
-             .instrument_id = InstrumentId(random() % 6000),
-             .quantity = static_cast<Quantity>(1 + random() % 1000),
-             .price = Price(price),
-             .maker = draw_party(price),
-             .taker = draw_party(price)};
-  }
-  return trades;
-}
 
 /// Returns the CPU time of this process's threads by name and thread id.
 auto read_thread_times() {
@@ -94,7 +68,7 @@ class EngineStub final : public Node {
       : router_{context},
         sender_{context, router_, channel_.peer, channel_.state},
         window_bytes_{context.config.channel.window_bytes},
-        first_match_number_{std::uint64_t{context.node_id.index} << 56},
+        engine_id_{static_cast<EngineId>(context.node_id.index)},
         trades_{trades},
         trade_rate_{trade_rate} {}
 
@@ -112,8 +86,7 @@ class EngineStub final : public Node {
                     : 0;
     while (queue.get_end_count() < due_count && queue.get_size() < window_bytes_) {
       Trade trade = trades_[queue.get_end_count() % trades_.size()];
-      trade.match_number = MatchNumber{first_match_number_ + queue.get_end_count()};
-      trade.time = now.wall + queue.get_end_count() % 1024 * 1us;
+      stamp_trade(trade, engine_id_, queue.get_end_count(), now.wall);
       queue.push_message(trade);
     }
     start_time_ = start_time_ || !is_trading ? start_time_ : now.monotonic;
@@ -129,7 +102,7 @@ class EngineStub final : public Node {
   SegmentRouter router_;
   ChannelSender sender_;
   std::uint64_t window_bytes_;
-  std::uint64_t first_match_number_;
+  EngineId engine_id_;
   std::span<const Trade> trades_;
   double trade_rate_;
   std::optional<MonotonicTime> start_time_;
@@ -195,7 +168,6 @@ class Cluster {
     config.engine_count = topology.engine_count;
     genesis_.engine_count = topology.engine_count;
     config.stream.fanout = StreamFanout::kPartitioned;
-    config.stream.retention_event_count = 1'200'000;  // 100 ms at the design target.
     config.replication.leader_timeout = 1s;
     config.stream.silence_timeout = 2s;
     for (std::uint32_t id = 0; id < topology.account_count; ++id) {
@@ -224,8 +196,8 @@ class Cluster {
   void start_nodes(Role role) {
     for (Process* process : open_processes(role)) {
       const std::string name = format_node_name(process->context->node_id);
-      reserve_heap(96 << 20);  // For the ledgers, as a node does.
       process->disk = open_posix_disk(directory_ / name, marker_directory_ / name).value();
+      reserve_heap(96 << 20);  // For the ledgers, as a node does.
       process->node = std::make_unique<StoringNode>(*process->context, *process->disk);
       process->thread = std::jthread{[process] { process->loop->run(*process->node); }};
       const auto [node_role, replica_index, index] = process->context->node_id;
@@ -414,6 +386,8 @@ void run_sequencer(benchmark::State& state, Topology topology) {
     }
   }
   state.SetItemsProcessed(static_cast<std::int64_t>(report_count));
+  state.counters["journal_lag"] = static_cast<double>(
+      cluster.sum_metric(Role::kSequencer, "trade_journal_lag_events") / kReplicaCount);
   state.counters["catch_up_ms"] = measure_catch_up(cluster, report_rate) / 1.0ms;
   state.counters["gaps"] = cluster.sum_metric(Role::kGateway, "stream_gaps_total");
 }

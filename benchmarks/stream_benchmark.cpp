@@ -9,16 +9,27 @@
 #include <random>
 
 #include "accounts/ledger_table.h"
+#include "channel/service_machine.h"
+#include "sequencer/sequencer.h"
 #include "stream/client/stream_subscriber.h"
 #include "stream/server/stream_server.h"
 #include "support/memory_disk.h"
+#include "trade_generator.h"
 #include "wire/mold.h"
+#include "wire/packed_trades.h"
 
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kBatchSize = 300;  // 250 us at 1.2 million events a second.
 constexpr int kBatchCount = 20'000;
+
+/// Excludes the time in which another thread has the CPU.
+Duration read_thread_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
 
 class NullTransport final : public Transport {
  public:
@@ -151,6 +162,53 @@ BENCHMARK(publish_at_sequencer)
     ->UseManualTime()
     ->Iterations(kBatchCount);
 
+/// A leader's work from a committed entry to the packets of 100 gateways, with 400,000 accounts
+/// and 32 engines.
+void sequence_trades(benchmark::State& state) {
+  constexpr std::uint32_t kGatewayCount = 100;
+  constexpr std::size_t kEngineCount = 32;
+  constexpr std::size_t kTradesPerEntry = 200;
+  Workload workload{240};
+  const NodeContext context =
+      workload.make_context(make_sequencer_node(), StreamFanout::kPartitioned);
+  MemoryDisk disk;
+  StreamServer server{context, disk};
+  ChannelTable channels;
+  Sequencer sequencer{context, channels, [&](EventSpan events) { server.append_events(events); }};
+  ServiceMachine machine{context, channels, sequencer};
+  for (std::uint32_t id = 0; id < context.genesis.accounts.size(); ++id) {
+    sequencer.on_messages(make_gateway_node(GatewayId(id % kGatewayCount)),
+                          to_bytes(AcquireRequest{.account_id = AccountId{id}}), {});
+  }
+  std::vector<Trade> trades = generate_trades(context.genesis.accounts.size());
+  disk.set_manual_completion(true);
+  MonotonicTime now;
+  std::size_t trade_count = 0;
+  std::array<ByteBuffer, kEngineCount> entries;
+  for ([[maybe_unused]] auto iteration : state) {
+    for (std::size_t engine_index = 0; engine_index < kEngineCount; ++engine_index) {
+      const auto batch = std::span{trades}.subspan(trade_count % trades.size(), kTradesPerEntry);
+      for (Trade& trade : batch) {
+        stamp_trade(trade, EngineId(engine_index), ++trade_count, WallTime{now.time_since_epoch()});
+      }
+      std::ignore = pack_trades(std::as_bytes(batch), SIZE_MAX, entries[engine_index]);
+    }
+    const Duration start_time = read_thread_time();
+    for (std::size_t engine_index = 0; engine_index < kEngineCount; ++engine_index) {
+      const CommandTag tag =
+          make_command_tag(CommandType::kMessages, make_engine_node(EngineId(engine_index)));
+      const Result<> result = machine.apply_command({tag, entries[engine_index]}, {});
+      KESTREL_ASSERT(result, "cannot apply the trades: {}", result.error().message);
+    }
+    server.on_poll(now += 1ms, StreamRole::kLeader);
+    state.SetIterationTime(to_seconds(read_thread_time() - start_time));
+    disk.complete_all_operations();
+  }
+  state.counters["per_event"] = {2.0 * trade_count,
+                                 benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+}
+BENCHMARK(sequence_trades)->UseManualTime()->Iterations(1000);
+
 /// The work of the journal's thread, without system calls.
 void write_journal(benchmark::State& state) {
   Workload workload{24};
@@ -168,13 +226,6 @@ void write_journal(benchmark::State& state) {
 }
 BENCHMARK(write_journal)->UseManualTime()->Iterations(kBatchCount);
 
-/// Excludes the time in which another thread has the CPU.
-Duration read_thread_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
-}
-
 /// A sequencer's event loop with 20 full days of journal, whose files are stubs. The scrub finds
 /// each one damaged, so repairs run throughout. An iteration is a poll with one batch.
 void poll_with_long_journal(benchmark::State& state) {
@@ -191,7 +242,8 @@ void poll_with_long_journal(benchmark::State& state) {
   disk.restore_image(image);
   StreamServer server{workload.make_context(make_sequencer_node()), disk};
   StreamState stream_state{workload.make_context(make_sequencer_node()).genesis};
-  stream_state.append_event({.sequence = workload.get_last_sequence(), .account_id = AccountId{1}});
+  const StreamEvent last_event{.sequence = workload.get_last_sequence(), .account_id = AccountId{1}};
+  stream_state.append_events({&last_event, 1});
   const ByteBuffer checkpoint = serialize_state(stream_state);
   Bytes checkpoint_bytes = checkpoint;
   server.load_state(checkpoint_bytes);

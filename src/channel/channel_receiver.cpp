@@ -7,6 +7,7 @@
 
 #include "replication/replica.h"
 #include "wire/message_routes.h"
+#include "wire/packed_trades.h"
 
 namespace kestrel {
 namespace {
@@ -20,6 +21,8 @@ ChannelReceiver::ChannelReceiver(const NodeContext& context, SegmentRouter& rout
     : router_{router},
       state_{state},
       accepted_sizes_{accepted_sizes},
+      accepts_trades_{context.node_id.role == Role::kSequencer &&
+                      accepted_sizes[to_underlying(MessageType::kTrade)] != 0},
       unknown_count_{add_unknown_counter(context.metrics)},
       max_messages_size_{Replica::get_max_command_size(context.config)},
       max_unacked_count_{context.config.channel.window_bytes / kNominalMessageSize /
@@ -78,12 +81,29 @@ std::optional<MessageBatch> ChannelReceiver::decode_batch(Bytes segment, NodeId 
   for (Bytes remainder = batch.messages; !remainder.empty();) {
     const std::size_t size = consume_known_message(remainder, accepted_sizes_).size();
     if (size == 0) [[unlikely]] {
+      if (count_packed_trades(batch)) {
+        break;
+      }
       report_unknown_message(remainder, sender);
       return std::nullopt;
     }
     batch.duplicate_size += ++batch.last_count <= accepted_count_ ? size : 0;
   }
   return batch.last_count > accepted_count_ ? std::optional{batch} : std::nullopt;
+}
+
+bool ChannelReceiver::count_packed_trades(MessageBatch& batch) {
+  const auto trades = parse_packed_trades(batch.messages);
+  if (!trades || !accepts_trades_) {
+    return false;
+  }
+  batch.last_count += trades->get_row_count();
+  if (batch.previous_count < accepted_count_ && accepted_count_ < batch.last_count) {
+    new_trades_.assign(1, kPackedTradesMarker);
+    trades->append_suffix(accepted_count_ - batch.previous_count, new_trades_);
+    batch.messages = new_trades_;
+  }
+  return true;
 }
 
 [[gnu::cold]] void ChannelReceiver::report_unknown_message(Bytes messages, NodeId sender) {

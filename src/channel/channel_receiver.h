@@ -21,7 +21,7 @@ inline constexpr Duration kAckDelay = 3ms;
 struct MessageBatch {
   WallTime time;
   Bytes marks;
-  Bytes messages;
+  Bytes messages;                  // At the sequencer, they can be packed trades.
   std::size_t duplicate_size = 0;  // Of the prefix of `messages` that was accepted earlier.
   std::uint64_t previous_count = 0;
   std::uint64_t last_count = 0;
@@ -90,6 +90,8 @@ class ChannelReceiver {
  private:
   /// Returns std::nullopt if the segment is malformed, a duplicate or of another session.
   [[nodiscard]] std::optional<MessageBatch> decode_batch(Bytes segment, NodeId sender);
+  /// Returns false unless `batch` has packed trades that this receiver accepts.
+  bool count_packed_trades(MessageBatch& batch);
   void report_unknown_message(Bytes messages, NodeId sender);
 
   bool offer_batch(const MessageBatch& batch, Bytes segment, auto accept) {
@@ -109,6 +111,7 @@ class ChannelReceiver {
   SegmentRouter& router_;
   const ChannelState& state_;
   const MessageSizes& accepted_sizes_;
+  bool accepts_trades_;
   Metric& unknown_count_;
   std::size_t max_messages_size_;
   std::uint64_t max_unacked_count_;
@@ -120,6 +123,7 @@ class ChannelReceiver {
   bool has_logged_unknown_message_ = false;  // In this session.
   MonotonicTime ack_deadline_ = MonotonicTime::max();
   replication::ReorderBuffer reorder_buffer_;
+  ByteBuffer new_trades_;  // Of a packed segment that starts with duplicates.
 };
 
 }  // namespace kestrel

@@ -4,6 +4,7 @@
 
 #include "channel/channel_receiver.h"
 #include "replication/replica.h"
+#include "wire/packed_trades.h"
 
 namespace kestrel {
 namespace {
@@ -22,6 +23,7 @@ ChannelSender::ChannelSender(const NodeContext& context, SegmentRouter& router, 
       paths_{context, router, peer},
       urgency_{is_replicated(context.node_id.role) ? Urgency::kResponse : Urgency::kCritical},
       has_time_marks_{peer.role == Role::kGateway},
+      sends_trades_{context.node_id.role == Role::kEngine && peer.role == Role::kSequencer},
       max_body_size_{
           std::min(Replica::get_max_command_size(context.config),
                    context.config.get_max_payload_size() - sizeof(Path) - sizeof(DataHeader))},
@@ -138,21 +140,44 @@ std::uint64_t ChannelSender::get_window_end() const {
 }
 
 std::uint64_t ChannelSender::send_segment(std::uint64_t previous_count, std::uint64_t last_count) {
+  if (sends_trades_) [[unlikely]] {
+    if (const std::uint64_t count = send_packed_trades(previous_count, last_count);
+        count > previous_count) {
+      return count;
+    }
+  }
   const MessageRun run = state_.outbound.read_messages(previous_count, last_count, max_body_size_);
-  DataHeader header{.session = static_cast<std::uint16_t>(session_),
-                    .previous_count = static_cast<std::uint32_t>(previous_count),
-                    .time = run.times.front()};
+  DataHeader header = make_header(previous_count, run.times.front());
   if (!has_time_marks_ || run.times.front() == run.times.back()) {
     router_.send_segment(paths_.get_path(), to_bytes(header), run.bytes);
     return previous_count + run.get_count();
   }
-  header_buffer_.resize(sizeof(header));
+  buffer_.resize(sizeof(header));
   const std::size_t count = append_time_marks(run);
-  header.mark_count = (header_buffer_.size() - sizeof(header)) / sizeof(TimeMark);
-  std::ranges::copy(to_bytes(header), header_buffer_.begin());
-  router_.send_segment(paths_.get_path(), header_buffer_,
+  header.mark_count = (buffer_.size() - sizeof(header)) / sizeof(TimeMark);
+  std::ranges::copy(to_bytes(header), buffer_.begin());
+  router_.send_segment(paths_.get_path(), buffer_,
                        run.bytes.first(run.get_prefix_size(count)));
   return previous_count + count;
+}
+
+std::uint64_t ChannelSender::send_packed_trades(std::uint64_t previous_count,
+                                                std::uint64_t last_count) {
+  constexpr std::size_t kMaxPackingRatio = 3;
+  const MessageRun run =
+      state_.outbound.read_messages(previous_count, last_count, kMaxPackingRatio * max_body_size_);
+  const std::size_t count = pack_trades(run.bytes, max_body_size_, buffer_);
+  if (count > 0) {
+    router_.send_segment(paths_.get_path(),
+                         to_bytes(make_header(previous_count, run.times.front())), buffer_);
+  }
+  return previous_count + count;
+}
+
+inline DataHeader ChannelSender::make_header(std::uint64_t previous_count, WallTime time) const {
+  return {.session = static_cast<std::uint16_t>(session_),
+          .previous_count = static_cast<std::uint32_t>(previous_count),
+          .time = time};
 }
 
 std::size_t ChannelSender::append_time_marks(const MessageRun& run) {
@@ -166,7 +191,7 @@ std::size_t ChannelSender::append_time_marks(const MessageRun& run) {
       return index;
     }
     if (needs_mark) {
-      append_value(header_buffer_, TimeMark{static_cast<std::uint32_t>(run.get_prefix_size(index)),
+      append_value(buffer_, TimeMark{static_cast<std::uint32_t>(run.get_prefix_size(index)),
                                             static_cast<std::uint32_t>(delay_ns)});
     }
   }

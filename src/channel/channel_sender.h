@@ -45,7 +45,10 @@ class ChannelSender {
   [[nodiscard]] std::uint64_t get_window_end() const;
   /// Sends one segment of the messages in (`previous_count`, `last_count`]. Returns its last count.
   std::uint64_t send_segment(std::uint64_t previous_count, std::uint64_t last_count);
-  /// Appends marks to header_buffer_, and returns how many messages of `run` fit beside them.
+  /// As send_segment. Returns `previous_count` if too few of the next messages are trades.
+  std::uint64_t send_packed_trades(std::uint64_t previous_count, std::uint64_t last_count);
+  [[nodiscard]] DataHeader make_header(std::uint64_t previous_count, WallTime time) const;
+  /// Appends marks to buffer_, and returns how many messages of `run` fit beside them.
   std::size_t append_time_marks(const MessageRun& run);
 
   SegmentRouter& router_;
@@ -53,10 +56,11 @@ class ChannelSender {
   PathSelector paths_;
   Urgency urgency_;
   bool has_time_marks_;
+  bool sends_trades_;
   std::size_t max_body_size_;
   CongestionWindow window_;
   Metric& resent_count_;
-  ByteBuffer header_buffer_;
+  ByteBuffer buffer_;
 
   std::uint32_t session_ = 0;
   std::uint64_t nonce_ = 0;

@@ -7,6 +7,7 @@
 #include "core/result.h"
 #include "legacy/flat_checkpoint.h"
 #include "wire/message_type.h"
+#include "wire/packed_trades.h"
 
 namespace kestrel {
 namespace {
@@ -124,7 +125,11 @@ inline Result<> ServiceMachine::apply_messages(Channel& channel, Bytes messages,
   std::uint64_t count = 0;
   for (Bytes remainder = messages; !remainder.empty(); ++count) {
     if (consume_known_message(remainder, sizes).empty()) [[unlikely]] {
-      return refuse_messages(channel.peer, remainder);
+      count = unpack_messages(messages, sizes);
+      if (count == 0) {
+        return refuse_messages(channel.peer, remainder);
+      }
+      break;
     }
   }
   if (channel.peer.role == Role::kEngine) {
@@ -133,6 +138,15 @@ inline Result<> ServiceMachine::apply_messages(Channel& channel, Bytes messages,
   channel.state.received_count += count;
   service_.on_messages(channel.peer, messages, time);
   return {};
+}
+
+std::uint64_t ServiceMachine::unpack_messages(Bytes& messages, const MessageSizes& sizes) {
+  const auto trades = parse_packed_trades(messages);
+  if (!trades || sizes[to_underlying(MessageType::kTrade)] == 0) {
+    return 0;
+  }
+  messages = unpack_trades(*trades, unpacked_trades_);
+  return trades->get_row_count();
 }
 
 void ServiceMachine::prefetch_commands(std::span<const Command> commands) {

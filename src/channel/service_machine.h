@@ -36,6 +36,9 @@ class ServiceMachine : public StateMachine {
 
  private:
   Result<> apply_messages(Channel& channel, Bytes messages, EntryTime time);
+  /// Replaces `messages` with the unpacked trades, and returns their count. Returns 0 unless they
+  /// are packed trades and `sizes` has trades.
+  std::uint64_t unpack_messages(Bytes& messages, const MessageSizes& sizes);
   void apply_confirmation(Channel& channel, const Confirmation& confirmation);
   void change_session(Channel& channel, std::uint64_t nonce);
 
@@ -44,6 +47,7 @@ class ServiceMachine : public StateMachine {
   Service& service_;
   AcceptedMessages accepted_messages_{};
   std::uint64_t verified_view_ = 0;
+  ByteBuffer unpacked_trades_;
 };
 
 }  // namespace kestrel

@@ -21,15 +21,22 @@ class LedgerStore {
 
   void add_ledger(const AccountLedger& ledger);
 
-  void prefetch_account(AccountId account_id) const {
-    if (const AccountIndex index = indexes_.find_index(account_id); index != kNoAccountIndex) {
-      prefetch_line(&heads_[index]);
+  /// Starts loading what link_event changes for a report from `engine_id`.
+  [[gnu::always_inline]] void prefetch_account(AccountId account_id, EngineId engine_id) const {
+    const AccountIndex index = indexes_.find_index(account_id);
+    if (index == kNoAccountIndex) [[unlikely]] {
+      return;
+    }
+    prefetch_object(heads_[index]);
+    if (const std::size_t engine_index = to_underlying(engine_id);
+        engine_index < execution_counts_.size() && index < execution_counts_[engine_index].size()) {
+      prefetch_line(&execution_counts_[engine_index][index]);
     }
   }
 
   /// Sets the previous sequence of an existing account's `event` and, unless it changes the epoch,
   /// its owner. Then applies it.
-  void link_event(StreamEvent& event) {
+  [[gnu::always_inline]] void link_event(StreamEvent& event) {
     const AccountIndex index = indexes_.find_index(event.account_id);
     KESTREL_ASSERT(index != kNoAccountIndex, "account {} is unknown", event.account_id);
     if (event.type != EventType::kTradeReport) [[unlikely]] {

@@ -51,9 +51,7 @@ class ReplayedSequencer final : public Service {
 
  private:
   void append_events(EventSpan events) {
-    for (const StreamEvent& event : events) {
-      stream_state_.append_event(event);
-    }
+    stream_state_.append_events(events);
     sink_(events);
   }
 

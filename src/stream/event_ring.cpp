@@ -1,11 +1,8 @@
 #include "stream/event_ring.h"
 
 #include <emmintrin.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <memory>
 
 #include "core/heap.h"
 #include "stream/send_array.h"
@@ -63,16 +60,6 @@ void EventRing::clear() {
 void EventRing::prefault_memory() {
   events_.resize(capacity_);
   clear();
-}
-
-/// The task may outlive the ring: the call then fails, or populates other memory. Neither is
-/// harmful.
-std::function<void()> EventRing::make_prefault_task(std::size_t first_index, std::size_t count) {
-  void* address = events_.data() + first_index;
-  std::size_t size = std::min(count, capacity_ - first_index) * sizeof(StreamEvent);
-  const std::size_t page_size = ::getpagesize();
-  std::align(page_size, page_size, address, size);
-  return [=] { ::madvise(address, size - size % page_size, MADV_POPULATE_WRITE); };
 }
 
 EventSpan EventRing::find_events(Sequence sequence) const {

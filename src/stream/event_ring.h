@@ -22,27 +22,11 @@ class EventRing {
  public:
   explicit EventRing(std::size_t capacity);
 
-  void append_event(const StreamEvent& event) {
-    if (events_.size() < capacity_) [[unlikely]] {
-      events_.push_back(event);
-      return;
-    }
-    constexpr std::size_t kPrefetchDistance = 128;
-    prefetch_line(events_.data() + std::min(oldest_index_ + kPrefetchDistance, capacity_));
-    events_[oldest_index_] = event;
-    advance_oldest_index(1);
-  }
   void append_events(EventSpan events);
   void clear();
   /// Takes the page faults of an empty ring now, instead of during its first appends.
   void prefault_memory();
 
-  /// Returns a task, for any thread, that takes the page faults of the events from `first_index`
-  /// through `first_index` + `count` without changing them.
-  [[nodiscard]] std::function<void()> make_prefault_task(std::size_t first_index,
-                                                         std::size_t count);
-
-  [[nodiscard]] std::size_t get_size() const { return events_.size(); }
   /// Returns the event `sequence` and those that follow it in memory, or an empty span. Takes
   /// constant time if the sequences are consecutive, and a binary search otherwise.
   [[nodiscard]] EventSpan find_events(Sequence sequence) const;

@@ -77,8 +77,9 @@ struct RetransmitRequest {
 /// MessageKind::kRetransmitReply, kReferenceReply and the partitioned kStream. Followed, in
 /// ascending order, by every event in `range` that the receiver is due.
 struct RangeHeader {
-  RangeStatus status{};  // Never equals the first byte of a MoldUDP64 packet.
-  std::array<std::uint8_t, 7> padding{};
+  RangeStatus status{};    // Never equals the first byte of a MoldUDP64 packet.
+  Flag is_packed = false;  // The events are PackedRows.
+  std::array<std::uint8_t, 6> padding{};
   MonotonicTime request_time;
   SequenceRange range;       // A refusal's `last` is the end of the hole, or of the trimming.
   Sequence last_sequence{};  // The sender's newest event.

@@ -19,7 +19,7 @@ def test_sequencer_benchmark_delivers_reports():
     assert result["bytes_to_services"] > 0
 
 
-@pytest.mark.parametrize("name", ["receive", "apply", "publish", "write", "poll"])
+@pytest.mark.parametrize("name", ["receive", "apply", "publish", "sequence", "write", "poll"])
 def test_stream_benchmark_measures_each_step(name):
     results = run_benchmark("stream_benchmark", f"^{name}_")
     assert results

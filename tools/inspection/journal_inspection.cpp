@@ -5,6 +5,7 @@
 #include "inspection/trade_inspection.h"
 #include "replication/committed_log_reader.h"
 #include "wire/message_type.h"
+#include "wire/packed_trades.h"
 
 namespace kestrel {
 namespace {
@@ -48,6 +49,10 @@ struct EntryVisitor {
   }
 
   Result<> visit_messages(NodeId peer, Bytes messages) const {
+    ByteBuffer buffer;
+    if (const auto trades = parse_packed_trades(messages)) {
+      messages = unpack_trades(*trades, buffer);
+    }
     for (Bytes message = consume_message(messages); !message.empty();
          message = consume_message(messages)) {
       if (!account_id || contains_account_id(message, *account_id)) {

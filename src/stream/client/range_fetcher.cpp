@@ -134,7 +134,7 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
   } else if (!header->range.is_empty()) {
     selector_.on_reply(datagram.source);
     update_replica_state(replicas_[datagram.source.replica_index], *header, now);
-    window_.on_progress(datagram.payload.size());
+    window_.on_progress(sizeof(RangeHeader) + reply_events_.size() * sizeof(StreamEvent));
     add_events(header->range, reply_events_);
   }
   return header;

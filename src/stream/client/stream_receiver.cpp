@@ -14,8 +14,9 @@ namespace {
 constexpr Duration kMinProbeInterval = 2ms;
 constexpr Duration kSubscriptionInterval = 50ms;
 constexpr Duration kMaxSubscriptionInterval = 1s;
-/// A backup's push may trail the leader's announcement by this much.
-constexpr Duration kPushTimeout = 10ms;
+/// A backup's push may trail the leader's announcement by this much. It exceeds a busy CPU's
+/// scheduling delay, because fetching what is only late doubles that backup's work.
+constexpr Duration kPushTimeout = 100ms;
 /// A backup can apply an event before the leader, but not by this long.
 constexpr Duration kAheadTimeout = 500ms;
 /// A step applies one more event for each such time since the last, so any poll rate keeps up.
@@ -182,18 +183,19 @@ void StreamReceiver::on_sign_of_life(NodeId leader, MonotonicTime now) {
   fetcher_.get_selector().set_leader(leader);
 }
 
-/// Fetches what the push has not delivered in time, and then selects the other backup.
+/// Fetches what the push has not delivered in time, and then selects the other backup. It counts
+/// heartbeats, which queue with the pushes, so that this node's own delays do not count.
 void StreamReceiver::on_announcement(Sequence last_sequence, MonotonicTime now) {
-  if (now < announcement_deadline_ || is_probing_) {
+  if (is_probing_ || ++announcement_count_ < kPushTimeout / config_.heartbeat_interval) {
     return;
   }
+  announcement_count_ = 0;
   const ReplicaSelector& selector = fetcher_.get_selector();
   if (announced_sequence_ > fetcher_.get_last_sequence() || push_source_ == selector.get_leader()) {
     push_source_ = selector.select_replica(selector.select_replica(0) == push_source_ ? 1 : 0);
     subscription_time_ = now;
   }
   fetcher_.extend_range(std::exchange(announced_sequence_, last_sequence));
-  announcement_deadline_ = now + kPushTimeout;
 }
 
 void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now) {

@@ -117,7 +117,7 @@ class StreamReceiver {
   Duration probe_round_trip_{};
   NodeId push_source_;
   Sequence announced_sequence_{};
-  MonotonicTime announcement_deadline_;
+  std::int64_t announcement_count_ = 0;  // Since that of `announced_sequence_`.
   Metric& gap_count_;
   Metric& silence_count_;
   Metric& malformed_count_;

@@ -139,7 +139,9 @@ bool StreamSubscriber::needs_join(MonotonicTime now) {
   }
   const RangeFetcher& fetcher = receiver_.get_fetcher();
   const std::uint64_t lag = fetcher.get_lag();
-  if (lag <= max_stalled_lag_) [[likely]] {
+  load_.observe_sequence(fetcher.get_last_sequence(), now);
+  const std::uint64_t max_stalled_lag = load_.scale_count(max_stalled_lag_);
+  if (lag <= max_stalled_lag) [[likely]] {
     sampled_lag_ = 0;
     return lag > 0 && fetcher.is_gap_unfillable();
   }
@@ -150,7 +152,7 @@ bool StreamSubscriber::needs_join(MonotonicTime now) {
     sampled_lag_ = lag;
     repair_timer_.reset();
   }
-  return is_stalled || lag > kMaxLagMultiple * max_stalled_lag_ || fetcher.is_gap_unfillable();
+  return is_stalled || lag > kMaxLagMultiple * max_stalled_lag || fetcher.is_gap_unfillable();
 }
 
 void StreamSubscriber::complete_join(const ReferenceSnapshot& snapshot) {

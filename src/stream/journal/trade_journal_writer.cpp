@@ -32,7 +32,11 @@ Result<> TradeJournalWriter::append_events(EventSpan events) {
     const EventSpan part =
         consume_prefix(events, kBlockEventCount - to_underlying(last_sequence_) % kBlockEventCount);
     last_sequence_ = part.back().sequence;
-    file_->block_events.insert(file_->block_events.end(), part.begin(), part.end());
+    if (part.size() == kBlockEventCount) [[likely]] {
+      write_block(part);
+    } else {
+      file_->block_events.insert(file_->block_events.end(), part.begin(), part.end());
+    }
     if (to_underlying(last_sequence_) % kBlockEventCount == 0) {
       end_block();
     }
@@ -77,7 +81,7 @@ Result<> TradeJournalWriter::close_file() {
   if (file_->blocks.empty()) {
     KESTREL_RETURN_IF_ERROR(disk_.unlink_file(open_name));
   } else {
-    append_file_trailer(file_->blocks, file_->index, file_->size + file_->output.size(),
+    append_file_trailer(file_->blocks, index_, file_->size + file_->output.size(),
                         file_->output);
     KESTREL_RETURN_IF_ERROR(write_output());
     KESTREL_RETURN_IF_ERROR(file_->handle->resize(file_->size));
@@ -145,6 +149,7 @@ Result<> TradeJournalWriter::resume_blocks() {
   JournalFile stored_file{*handle, file_->range};
   const auto blocks = stored_file.list_blocks();
   file_->handle = *handle;
+  index_.clear();
   file_->size = sizeof(JournalFileHeader);
   std::vector<StreamEvent> events;
   while (file_->blocks.size() < blocks.size()) {
@@ -153,7 +158,7 @@ Result<> TradeJournalWriter::resume_blocks() {
       break;
     }
     file_->blocks.push_back(block);
-    file_->index.add_events(events);
+    index_.add_events(events);
     file_->size += block.size;
   }
   const std::string closed_name = format_name(JournalFileKind::kClosed);
@@ -196,18 +201,20 @@ Result<> TradeJournalWriter::resume_tail() {
 }
 
 void TradeJournalWriter::end_block() {
-  const EventSpan events{file_->block_events};
-  if (events.empty()) {
-    return;
+  if (!file_->block_events.empty()) {
+    write_block(file_->block_events);
+    file_->block_events.clear();
   }
+}
+
+void TradeJournalWriter::write_block(EventSpan events) {
   const std::size_t output_size = file_->output.size();
   append_block(events, file_->output);
   file_->blocks.push_back({events.front().sequence,
                            static_cast<std::uint32_t>(file_->size + output_size),
                            static_cast<std::uint16_t>(file_->output.size() - output_size),
                            static_cast<std::uint16_t>(events.size())});
-  file_->index.add_events(events);
-  file_->block_events.clear();
+  index_.add_events(events);
 }
 
 Result<> TradeJournalWriter::write_output() {

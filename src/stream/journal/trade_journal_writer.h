@@ -55,7 +55,6 @@ class TradeJournalWriter {
     std::uint64_t synced_size = 0;
     ByteBuffer output;  // Not written yet.
     std::vector<BlockLocation> blocks;
-    AccountIndexBuilder index;
     std::vector<StreamEvent> block_events;  // Of the incomplete block.
     FilePointer tail;
     std::size_t tail_slot = 0;  // The other one has the synced tail.
@@ -68,12 +67,14 @@ class TradeJournalWriter {
   Result<> resume_blocks();
   Result<> resume_tail();
   void end_block();
+  void write_block(EventSpan events);
   Result<> write_output();
   Result<> write_tail();
 
   Disk& disk_;
   JournalLayout layout_;
   std::optional<OpenFile> file_;
+  AccountIndexBuilder index_;  // Of `file_`.
   Sequence last_sequence_{};
   Sequence synced_sequence_{};
   std::vector<ClosedFile> closed_;

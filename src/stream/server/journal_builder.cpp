@@ -53,12 +53,13 @@ bool JournalBuilder::clear_error() {
   return true;
 }
 
-void JournalBuilder::append_events(EventSpan events) {
+void JournalBuilder::append_events(EventSpan events, std::shared_ptr<const void> owner) {
   submitted_sequence_ = events.back().sequence;
-  submit_task([events = std::vector<StreamEvent>{events.begin(), events.end()}](Worker& worker) {
+  submit_task([events, owner](Worker& worker) {
     worker.reader.reset();
     return worker.writer.append_events(events);
   });
+  tasks_.back().input = std::move(owner);
 }
 
 void JournalBuilder::request_sync() {
@@ -172,7 +173,8 @@ void JournalBuilder::fetch_events(MonotonicTime now) {
     fetcher_.emplace(context_, submitted_sequence_, [this](EventSpan events, Sequence) {
       events = get_events_after(events, submitted_sequence_);
       if (!events.empty() && events.front().sequence == submitted_sequence_ + 1) {
-        append_events(events);
+        const auto copy = std::make_shared<std::vector<StreamEvent>>(events.begin(), events.end());
+        append_events(*copy, copy);
         catalog_.remove_lost_range({events.front().sequence - 1, events.back().sequence});
         fetched_count_.add(events.size());
         stall_timer_.reset();

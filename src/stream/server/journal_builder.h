@@ -34,8 +34,9 @@ class JournalBuilder {
   /// Submits the next task that copies from this disk. Returns false if the target is reached, a
   /// copy is pending, or only a peer has the next event.
   bool copy_local_events();
-  /// `events` follow the submitted sequence. Requires !is_copying().
-  void append_events(EventSpan events);
+  /// `events` follow the submitted sequence. Requires !is_copying(). They are valid and constant
+  /// while `owner` exists. Its last copy is released on this thread, unless the builder is gone.
+  void append_events(EventSpan events, std::shared_ptr<const void> owner);
   void request_sync();
   void close_file();
   void complete_tasks();
@@ -84,6 +85,7 @@ class JournalBuilder {
     DiskOperation operation;
     bool is_copy = false;
     std::shared_ptr<Outcome> outcome;
+    std::shared_ptr<const void> input;
   };
   struct Refusal {
     SequenceRange range;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "stream/send_array.h"
 #include "stream/server/event_selection.h"
 #include "stream/server/send_range.h"
 
@@ -323,7 +324,7 @@ std::optional<GatewayId> ReplayServer::get_partition(NodeId destination) const {
 void ReplayServer::send_range(NodeId destination, MessageKind kind, RangeHeader header,
                               EventSpan events) {
   header.last_sequence = store_.get_last_sequence();
-  kestrel::send_range(context_, destination, kind, header, events);
+  kestrel::send_range(context_, destination, kind, header, events, packet_);
 }
 
 }  // namespace kestrel

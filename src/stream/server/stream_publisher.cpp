@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "stream/send_array.h"
 #include "stream/server/send_range.h"
 #include "wire/mold.h"
 
@@ -41,7 +42,7 @@ StreamPublisher::StreamPublisher(const NodeContext& context, const TradeStore& s
 void StreamPublisher::on_status_request(NodeId source, const StatusRequest& request) {
   const SequenceRange recent_range = store_.get_recent_range();
   if (awaited_subscribers_.erase(source) > 0 && request.known_sequence >= recent_range.after &&
-      request.known_sequence + kMaxRepeatedEventCount >= recent_range.last) {
+      request.known_sequence + store_.scale_count(kMaxRepeatedEventCount) >= recent_range.last) {
     sent_sequence_ = std::min(sent_sequence_, request.known_sequence);
   }
   if (source.role == Role::kGateway) {
@@ -51,6 +52,11 @@ void StreamPublisher::on_status_request(NodeId source, const StatusRequest& requ
     const Sequence sent_sequence = pushed_sequence == kMaxSequence ? Sequence{} : pushed_sequence;
     pushed_sequence =
         request.needs_push ? std::max(sent_sequence, request.known_sequence) : kMaxSequence;
+    // This follows the pushes, so it exposes the loss of the last one.
+    if (request.needs_push && request.known_sequence < sent_sequence) {
+      send_range(context_, source, MessageKind::kStream, {.range = {sent_sequence, sent_sequence}},
+                 {}, packet_);
+    }
   }
 }
 
@@ -66,7 +72,7 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader, std::uint64_t v
   }
   // In one view nobody else publishes, so a leader that a stall left unconfirmed continues.
   if (std::exchange(is_leader_, is_leader) != is_leader && is_leader &&
-      (std::exchange(view_, view) != view || sent_sequence_ + kMaxResumedEventCount < last)) {
+      (std::exchange(view_, view) != view || sent_sequence_ + store_.scale_count(kMaxResumedEventCount) < last)) {
     ask_subscribers(now);
   }
   if (!is_leader ||
@@ -75,9 +81,9 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader, std::uint64_t v
   }
   const Sequence memory_start = store_.get_recent_range().after;
   if (!awaited_subscribers_.empty()) [[unlikely]] {
-    const std::uint64_t count = last - std::min(last, inherited_sequence_) + kMaxUnpublishedCount;
+    const std::uint64_t count = last - std::min(last, inherited_sequence_) + store_.scale_count(kMaxUnpublishedCount);
     sent_sequence_ = std::min(
-        sent_sequence_, last - std::min({count, kMaxRepeatedEventCount, last - memory_start}));
+        sent_sequence_, last - std::min({count, store_.scale_count(kMaxRepeatedEventCount), last - memory_start}));
   }
   if (answer_deadline_ || sent_sequence_ < memory_start) [[unlikely]] {
     restart_stream(std::max(sent_sequence_, memory_start));
@@ -166,7 +172,7 @@ void StreamPublisher::push_to_services(std::size_t max_count) {
     if (events.size() >= partition_capacity_ ||
         context_.transport.is_link_ready(service, Urgency::kBackground)) {
       const SequenceRange range{pushed_sequence, pushed_sequence + events.size()};
-      send_range(context_, service, MessageKind::kStream, {.range = range}, events);
+      send_range(context_, service, MessageKind::kStream, {.range = range}, events, packet_);
       pushed_sequence = range.last;
     }
     has_deferred_work_ = has_deferred_work_ || pushed_sequence < recent_range.last;
@@ -268,7 +274,7 @@ void StreamPublisher::send_partition(GatewayId gateway_id, Sequence last) {
   Partition& partition = partitions_[to_underlying(gateway_id)];
   const RangeHeader header{.range = {partition.sent_sequence, last}, .last_sequence = last};
   send_range(context_, make_gateway_node(gateway_id), MessageKind::kStream, header,
-             partition.events);
+             partition.events, packet_);
   partition.events.clear();
   partition.sent_sequence = last;
   packet_count_.add();

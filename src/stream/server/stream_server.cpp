@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "stream/send_array.h"
+
 namespace kestrel {
 
 StreamServer::StreamServer(const NodeContext& context, Disk& disk)
@@ -20,15 +22,26 @@ StreamServer::StreamServer(const NodeContext& context, Disk& disk)
       malformed_count_{add_malformed_counter(context.metrics)} {}
 
 void StreamServer::append_events(EventSpan events) {
-  for (const StreamEvent& event : events) {
-    store_.append_event(event);
-    state_.append_event(event);
-    if (is_day_start(event) && !get_divergence()) [[unlikely]] {
-      store_.get_catalog().add_day_start(event.sequence);
+  while (!events.empty()) {
+    const EventSpan part = consume_prefix(events, store_.get_batch_remainder());
+    const Sequence reference_sequence = state_.get_last_reference_sequence();
+    store_.append_events(part);
+    state_.append_events(part);
+    if (state_.get_last_reference_sequence() != reference_sequence && !get_divergence())
+        [[unlikely]] {
+      record_day_starts(part);
     }
     // A long run of commands must not overwrite events in memory before they are sent.
     if (store_.is_at_batch_end()) [[unlikely]] {
       publisher_.send_backlog();
+    }
+  }
+}
+
+void StreamServer::record_day_starts(EventSpan events) {
+  for (const StreamEvent& event : events) {
+    if (is_day_start(event)) {
+      store_.get_catalog().add_day_start(event.sequence);
     }
   }
 }

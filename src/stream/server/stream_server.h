@@ -70,6 +70,7 @@ class StreamServer {
   }
 
  private:
+  void record_day_starts(EventSpan events);
   void on_status_request(const Datagram& datagram, MonotonicTime now);
 
   Transport& transport_;

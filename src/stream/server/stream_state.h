@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/checkpoint_writer.h"
+#include "stream/event_ring.h"
 #include "stream/reference_data.h"
 #include "stream/trading_day.h"
 #include "wire/stream_messages.h"
@@ -17,11 +18,13 @@ class StreamState {
  public:
   explicit StreamState(const Genesis& genesis);
 
-  void append_event(const StreamEvent& event) {
-    last_event_ = event;
-    if (is_reference_event(event)) [[unlikely]] {
-      add_reference_event(event);
+  void append_events(EventSpan events) {
+    for (const StreamEvent& event : events) {
+      if (event.type != EventType::kTradeReport && is_reference_event(event)) [[unlikely]] {
+        add_reference_event(event);
+      }
     }
+    last_event_ = events.empty() ? last_event_ : events.back();
   }
   /// The following events belong to `history_id`.
   void start_history(HistoryId history_id);

@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxBatchSize = 2048;
 constexpr std::size_t kMaxPendingBatchCount = 32;
-constexpr std::size_t kPrefaultStepCount = 1 << 16;
 // The replicated log can rebuild unwritten events, so these intervals cost no durability.
 constexpr Duration kWriteInterval = 4ms;
 constexpr Duration kMaintenanceInterval = 100ms;
@@ -34,8 +33,8 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
       capacity_{std::max<std::size_t>(
           kRetentionMultiple * context.config.stream.retention_event_count, kBlockEventCount)},
       batch_size_{std::min(kMaxBatchSize, std::bit_floor(capacity_ / 4))},
-      recent_events_{capacity_},
-      held_events_{disk, std::min(kPrefaultStepCount, capacity_)},
+      recent_events_{disk, std::min(EventBlocks::kMaxBlockEventCount, std::bit_floor(capacity_)),
+                     last_sequence_},
       replay_reader_{open_reader(disk, context.genesis.generation)},
       replay_end_{replay_reader_->get_last_sequence()},
       catalog_{context, disk, replay_end_ + 1},
@@ -46,7 +45,6 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
       lag_gauge_{context.metrics.add_gauge("trade_journal_lag_events",
                                            "Committed events that the journal has not synced")},
       size_gauge_{context.metrics.add_gauge("trade_journal_bytes", "Size of the trade journal")} {
-  prefault_memory();
   live_start_ = std::max(replay_end_, catalog_.get_trimmed_sequence()) + 1;
   builder_.start_file(live_start_);
   builder_.set_fill_target(replay_end_);
@@ -55,14 +53,28 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
   }
 }
 
+void TradeStore::append_events(EventSpan events) {
+  KESTREL_ASSERT(events.front().sequence == last_sequence_ + 1 &&
+                     events.back().sequence == last_sequence_ + events.size(),
+                 "sequences {} to {} follow {}", events.front().sequence, events.back().sequence,
+                 last_sequence_);
+  for (std::size_t index = 0; index < events.size() && events[index].sequence <= replay_end_;
+       ++index) [[unlikely]] {
+    compare_event(events[index]);
+  }
+  last_sequence_ = events.back().sequence;
+  recent_events_.append_events(events);
+  if (is_at_batch_end()) [[unlikely]] {
+    write_batch();
+  }
+}
+
 void TradeStore::load_checkpoint(const StreamEvent& last_event) {
   const Sequence last_sequence = last_event.sequence;
   write_recent_events(SIZE_MAX);
-  recent_events_.clear();
-  held_events_.clear();
-  if (last_event.type != EventType{}) {
-    recent_events_.append_event(last_event);
-  }
+  const std::size_t kept_count = last_event.type == EventType{} ? 0 : 1;
+  recent_events_.restart_after(last_sequence - kept_count);
+  recent_events_.append_events({&last_event, kept_count});
   last_sequence_ = last_sequence;
   checkpoint_sequence_ = last_sequence;
   replay_events_ = {};
@@ -106,6 +118,8 @@ void TradeStore::on_poll(MonotonicTime now) {
     return;
   }
   write_time_ = now + kWriteInterval;
+  // A replay is faster than the load.
+  load_.observe_sequence(std::max(last_sequence_, replay_end_), now);
   builder_.complete_tasks();
   write_recent_events(kMaxPendingBatchCount);
   const Sequence fill_target = get_fill_target();
@@ -159,57 +173,37 @@ void TradeStore::compare_event(const StreamEvent& event) {
   }
 }
 
-/// The first touch of a huge page can take milliseconds, so a disk thread stays ahead of the
-/// appends. A quiet exchange thus never occupies the whole capacity.
-void TradeStore::prefault_memory() {
-  const std::size_t size = recent_events_.get_size();
-  const std::size_t target_count = std::min(capacity_, 2 * size + kPrefaultStepCount);
-  if (prefaulted_count_ < target_count && capacity_ > kPrefaultStepCount) {
-    disk_.run_task(recent_events_.make_prefault_task(prefaulted_count_, kPrefaultStepCount),
-                   DiskQueue::kMemory);
-    prefaulted_count_ += kPrefaultStepCount;
-  }
-}
-
 void TradeStore::write_batch() {
-  prefault_memory();
   builder_.complete_tasks();
   write_recent_events(kMaxPendingBatchCount);
-  hold_unsynced_events();
+  release_events();
 }
 
-/// Copies the unsynced events that the next batch overwrites. A stalled disk has not written them,
-/// a failed write or sync needs them again, and every replica's disk may stall or fail at once.
-void TradeStore::hold_unsynced_events() {
-  held_events_.release_through(builder_.get_synced_sequence());
-  if (!get_write_error() && builder_.get_submitted_sequence() < get_memory_start()) {
-    held_events_.clear();  // The journal is being filled from the peers.
-    return;
-  }
-  Sequence after = std::max(builder_.get_synced_sequence(), get_recent_range().after);
-  after = held_events_.get_range().is_empty() ? after : held_events_.get_range().last;
-  held_events_.prepare_blocks(after + capacity_ / 2 < last_sequence_);
-  while (after + capacity_ < last_sequence_ + batch_size_) {
-    EventSpan remainder = recent_events_.find_events(after + 1);
-    const EventSpan events = consume_prefix(remainder, batch_size_);
-    held_events_.append_events(events);
-    after = events.back().sequence;
-  }
-}
-
-Sequence TradeStore::get_memory_start() const {
-  const SequenceRange held_range = held_events_.get_range();
-  return held_range.is_empty() ? get_recent_range().after
-                               : std::min(get_recent_range().after, held_range.after);
+/// Keeps every unsynced event. A stalled disk has not written them, a failed write or sync needs
+/// them again, and every replica's disk may stall or fail at once.
+void TradeStore::release_events() {
+  const std::uint64_t size = get_recent_range().get_count();
+  // Growth beyond `capacity_` is optional, so the event loop takes no page fault for it.
+  const std::uint64_t max_size =
+      recent_events_.has_spare_block() ? size : size - std::min(size, batch_size_);
+  const std::uint64_t kept_count = std::clamp(max_size, capacity_, scale_count(capacity_));
+  const Sequence limit = last_sequence_ - std::min(kept_count, size);
+  const bool is_filled_by_peers =
+      !get_write_error() && builder_.get_submitted_sequence() < get_memory_start();
+  recent_events_.release_through(
+      is_filled_by_peers ? limit : std::min(limit, builder_.get_synced_sequence()));
 }
 
 void TradeStore::write_recent_events(std::size_t max_task_count) {
   while (!builder_.is_copying() && builder_.get_task_count() < max_task_count && !divergence_) {
-    EventSpan events = find_recent_events(builder_.get_submitted_sequence() + 1);
+    const Sequence first = builder_.get_submitted_sequence() + 1;
+    EventSpan events = find_recent_events(first);
     if (events.empty()) {
       return;
     }
-    builder_.append_events(consume_prefix(events, batch_size_));
+    // A task that ends with a batch has no incomplete block to write.
+    const std::size_t count = batch_size_ - (to_underlying(first) - 1) % batch_size_;
+    builder_.append_events(consume_prefix(events, count), recent_events_.share_block(first));
   }
 }
 
@@ -267,7 +261,9 @@ void TradeStore::maintain_journal() {
     sync_sequence_ = builder_.get_submitted_sequence();
     builder_.request_sync();
   }
-  held_events_.release_through(synced_sequence);
+  if (get_recent_range().get_count() > scale_count(capacity_)) {
+    release_events();
+  }
   catalog_.retry_failed_save();
   if (retention_bytes_ > 0) {
     catalog_.trim_files(trim_limit_, retention_bytes_);

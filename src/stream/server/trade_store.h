@@ -2,7 +2,8 @@
 
 #include <optional>
 
-#include "stream/server/held_events.h"
+#include "stream/load_scale.h"
+#include "stream/server/event_blocks.h"
 #include "stream/server/journal_builder.h"
 
 namespace kestrel {
@@ -15,7 +16,8 @@ namespace kestrel {
 class TradeStore {
  public:
   /// Memory holds this many times a gateway's retention: 3.2 s at the opening rate by default. A
-  /// login with a stale snapshot, or a subscriber after a pause, then reads no file.
+  /// login with a stale snapshot, or a subscriber after a pause, then reads no file. LoadScale raises
+  /// it, to at least 1.28 s at any rate.
   static constexpr std::size_t kRetentionMultiple = 16;
   /// While the disk stalls, memory holds this many times as much in addition: 25 s in all.
   static constexpr std::size_t kHeldMultiple = 7;
@@ -25,18 +27,8 @@ class TradeStore {
   TradeStore(const TradeStore&) = delete;
   TradeStore& operator=(const TradeStore&) = delete;
 
-  void append_event(const StreamEvent& event) {
-    KESTREL_ASSERT(event.sequence == last_sequence_ + 1, "sequence {} follows {}", event.sequence,
-                   last_sequence_);
-    if (event.sequence <= replay_end_) [[unlikely]] {
-      compare_event(event);
-    }
-    last_sequence_ = event.sequence;
-    recent_events_.append_event(event);
-    if (is_at_batch_end()) [[unlikely]] {
-      write_batch();
-    }
-  }
+  /// `events` follow the last sequence, and end at or before the end of its batch.
+  void append_events(EventSpan events);
   /// Continues after StreamState::get_last_event of a checkpoint.
   void load_checkpoint(const StreamEvent& last_event);
   /// Returns true once the log before a checkpoint at `sequence` is no longer needed.
@@ -56,9 +48,15 @@ class TradeStore {
   void on_stop();
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
-  /// A batch is at most a quarter of the memory.
-  [[nodiscard]] bool is_at_batch_end() const {
-    return (to_underlying(last_sequence_) & (batch_size_ - 1)) == 0;
+  /// Returns how many more events the current batch takes. A batch is at most a quarter of the
+  /// memory.
+  [[nodiscard]] std::size_t get_batch_remainder() const {
+    return batch_size_ - (to_underlying(last_sequence_) & (batch_size_ - 1));
+  }
+  [[nodiscard]] bool is_at_batch_end() const { return get_batch_remainder() == batch_size_; }
+  /// See LoadScale.
+  [[nodiscard]] std::uint64_t scale_count(std::uint64_t count) const {
+    return load_.scale_count(count);
   }
   [[nodiscard]] Sequence get_checkpoint_sequence() const { return checkpoint_sequence_; }
   [[nodiscard]] Sequence get_written_sequence() const { return builder_.get_written_sequence(); }
@@ -87,7 +85,7 @@ class TradeStore {
   /// Returns true while the unsynced events are at their limit. The replica must then apply
   /// nothing.
   [[nodiscard]] bool is_memory_full() const {
-    return held_events_.get_range().get_count() >= kHeldMultiple * capacity_;
+    return get_recent_range().get_count() >= (kHeldMultiple + 1) * scale_count(capacity_);
   }
   /// Describes the first replayed event that differs from the journal's.
   [[nodiscard]] const std::optional<Error>& get_divergence() const { return divergence_; }
@@ -95,22 +93,18 @@ class TradeStore {
 
   /// Returns the events in memory from `first`, valid until the next append. It can be a prefix.
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
-    const EventSpan events = recent_events_.find_events(first);
-    return events.empty() ? held_events_.find_events(first) : events;
+    return recent_events_.find_events(first);
   }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
-  /// Returns the sequences in the ring.
-  [[nodiscard]] SequenceRange get_recent_range() const {
-    return {last_sequence_ - recent_events_.get_size(), last_sequence_};
-  }
+  /// Returns the sequences in memory.
+  [[nodiscard]] SequenceRange get_recent_range() const { return recent_events_.get_range(); }
   /// Returns the sequence before the oldest event in memory.
-  [[nodiscard]] Sequence get_memory_start() const;
+  [[nodiscard]] Sequence get_memory_start() const { return get_recent_range().after; }
 
  private:
   void compare_event(const StreamEvent& event);
-  void prefault_memory();
   void write_batch();
-  void hold_unsynced_events();
+  void release_events();
   void write_recent_events(std::size_t max_task_count);
   [[nodiscard]] Sequence get_fill_target() const;
   void start_live_file(Sequence sequence);
@@ -123,9 +117,8 @@ class TradeStore {
   Sequence checkpoint_sequence_;  // The log can rebuild the events after this.
   std::size_t capacity_;
   std::size_t batch_size_;  // A power of two.
-  EventRing recent_events_;
-  HeldEvents held_events_;  // The unsynced events that precede or start the ring.
-  std::size_t prefaulted_count_ = 0;
+  LoadScale load_;
+  EventBlocks recent_events_;
   std::optional<TradeJournalReader> replay_reader_;
   Sequence replay_end_;  // The journal's end at the start.
   EventSpan replay_events_;

@@ -13,10 +13,9 @@ TEST(EventRingTest, FindsExactlyTheNewestEventsOfDenseAndSparseStreams) {
     EventRing ring{kCapacity};
     std::uint64_t last = 0;
     for (std::size_t batch_size = 0; batch_size < 3 * kCapacity; ++batch_size) {
-      std::vector<StreamEvent> batch(batch_size);
+      std::vector<StreamEvent> batch(batch_size + 1);
       std::ranges::generate(batch, [&] { return StreamEvent{Sequence{last += stride}}; });
       ring.append_events(batch);
-      ring.append_event({Sequence{last += stride}});
       for (std::uint64_t number = 1; number <= last + stride; ++number) {
         const EventSpan events = ring.find_events(Sequence{number});
         const bool is_retained =

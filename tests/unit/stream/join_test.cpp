@@ -74,7 +74,8 @@ TEST_F(JoinTest, GatewaySkipsLongGapOnlyOnceRepairMakesNoProgress) {
   drop_packets(MessageKind::kRetransmitReply, kGatewayNode);
   const Sequence last_sequence{StreamSubscriber::get_max_stalled_lag(config_.stream) + 1};
   StreamState state{genesis_};
-  state.append_event({.sequence = last_sequence, .account_id = AccountId{1}});
+  const StreamEvent last_event{.sequence = last_sequence, .account_id = AccountId{1}};
+  state.append_events({&last_event, 1});
   const ByteBuffer saved_state = serialize_state(state);
   for (auto& server : servers_) {
     Bytes checkpoint = saved_state;
