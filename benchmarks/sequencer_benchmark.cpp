@@ -29,9 +29,11 @@ struct Topology {
   std::uint32_t account_count = 0;  // A multiple of `gateway_count`.
   std::uint16_t gateway_count = 0;
   std::uint16_t engine_count = 0;
+  std::uint16_t account_service_count = 2;
 };
 
 constexpr Topology kTargetTopology{400'000, 100, 32};
+constexpr Topology kShardedTopology{400'000, 100, 32, 4};
 constexpr Topology kSmokeTopology{400, 4, 2};
 constexpr std::size_t kStubThreadCount = 4;  // For each of the two kinds of stub.
 constexpr Duration kStubInterval = 1ms;      // As batched sends across hosts.
@@ -166,6 +168,7 @@ class Cluster {
     config.mtu = mtu;
     config.gateway_count = topology.gateway_count;
     config.engine_count = topology.engine_count;
+    config.account_service_count = topology.account_service_count;
     genesis_.engine_count = topology.engine_count;
     config.stream.fanout = StreamFanout::kPartitioned;
     config.replication.leader_timeout = 1s;
@@ -401,6 +404,9 @@ void set_options(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK_CAPTURE(run_sequencer, target, kTargetTopology)
     ->Apply(set_options)
     ->ArgsProduct({{2000, 4000, 8000, 13'400, 30'000}, {32'768, 9000, 1500}});
+BENCHMARK_CAPTURE(run_sequencer, sharded, kShardedTopology)
+    ->Apply(set_options)
+    ->ArgsProduct({{13'400, 30'000}, {32'768, 1500}});
 BENCHMARK_CAPTURE(run_sequencer, smoke, kSmokeTopology)->Apply(set_options)->Args({10, 1500});
 
 }  // namespace

@@ -4,22 +4,29 @@
 
 #include <algorithm>
 
+#include "stream/account_shards.h"
 #include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
 
 constexpr std::uint32_t kCheckpointVersion = 3;  // A StreamPosition and an array of AccountLedger.
-constexpr const char* kCheckpointName = "ledgers";
 constexpr Duration kCheckpointRetryInterval = 1s;
+
+/// The name keeps a service from loading a checkpoint that lacks some of its accounts.
+std::string format_checkpoint_name(AccountFilter accounts) {
+  return accounts.selects_all()
+             ? "ledgers"
+             : fmt::format("shard{}of{}.ledgers", accounts.remainder, accounts.modulus);
+}
 
 }  // namespace
 
 AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
-      table_{context.genesis},
+      table_{context.genesis, AccountShards{context.config}.get_filter(context.node_id)},
       receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
-      checkpoints_{disk, kCheckpointName, kCheckpointVersion},
+      checkpoints_{disk, format_checkpoint_name(table_.get_filter()), kCheckpointVersion},
       saved_sequence_{get_base_sequence(context.genesis)},
       snapshot_count_{
           context.metrics.add_counter("snapshots_served_total", "Account snapshots sent")},
@@ -28,7 +35,7 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
       transfer_count_{context.metrics.add_counter(
           "ledger_transfers_total", "Times that the ledgers were copied from a peer")},
       malformed_count_{add_malformed_counter(context.metrics)} {
-  load_checkpoint();
+  load_checkpoint(disk);
 }
 
 void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -55,8 +62,9 @@ void AccountService::on_poll(ClockReading now) {
   receiver_.on_poll(now.monotonic);
   update_state(now.monotonic);
   run_transfer(now.monotonic);
+  load_.observe_sequence(get_applied_sequence(), now.monotonic);
   if (get_applied_sequence() - saved_sequence_ >=
-          context_.config.stream.ledger_checkpoint_event_count ||
+          load_.scale_count(context_.config.stream.ledger_checkpoint_event_count) ||
       (has_disk_error_ ? now.monotonic >= retry_time_
                        : has_unsaved_transfer_ && saved_sequence_ < consistent_sequence_)) {
     retry_time_ = now.monotonic + kCheckpointRetryInterval;
@@ -74,8 +82,14 @@ MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
 void AccountService::on_stop() { save_checkpoint(); }
 
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
-void AccountService::load_checkpoint() {
-  const auto checkpoint = checkpoints_.load_newest();
+void AccountService::load_checkpoint(Disk& disk) {
+  auto checkpoint = checkpoints_.load_newest();
+  // After services were added, the shard that this one had contains its new one.
+  for (std::uint32_t count = table_.get_filter().modulus / 2; count > 0 && checkpoint && !*checkpoint;
+       count /= 2) {
+    checkpoint = read_newest_checkpoint(
+        disk, format_checkpoint_name({count, context_.node_id.index % count}), kCheckpointVersion);
+  }
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
     return;
@@ -153,7 +167,7 @@ void AccountService::run_transfer(MonotonicTime now) {
     return;
   }
   if (!transfer_) {
-    transfer_.emplace(context_, get_applied_sequence() + 1);
+    transfer_.emplace(context_, table_.get_filter().remainder, get_applied_sequence() + 1);
   }
   transfer_->on_poll(now);
 }
@@ -176,7 +190,10 @@ void AccountService::on_transfer_reply(const Datagram& datagram, MonotonicTime n
 bool AccountService::send_snapshots(NodeId destination, Bytes payload) {
   const auto request = consume_value<SnapshotRequest>(payload);
   if (!request || !decode_array(payload, request_account_ids_) ||
-      request_account_ids_.size() > kMaxSnapshotCount) {
+      request_account_ids_.size() > kMaxSnapshotCount ||
+      !std::ranges::all_of(request_account_ids_, [&](AccountId account_id) {
+        return table_.get_filter().selects(account_id);
+      })) {
     return false;
   }
   if (!is_ready_ && !request_account_ids_.empty()) {

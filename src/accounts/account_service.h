@@ -8,10 +8,11 @@
 #include "storage/checkpoint_store.h"
 #include "stream/client/ledger_transfer.h"
 #include "stream/client/stream_receiver.h"
+#include "stream/load_scale.h"
 
 namespace kestrel {
 
-/// Derives every account's ledger from the trade stream, and serves snapshots of them.
+/// Derives the ledgers of one shard's accounts from the trade stream, and serves snapshots of them.
 class AccountService final : public Node {
  public:
   /// Loads the newest intact checkpoint, if there is one.
@@ -33,7 +34,7 @@ class AccountService final : public Node {
   [[nodiscard]] const LedgerTable& get_ledger_table() const { return table_; }
 
  private:
-  void load_checkpoint();
+  void load_checkpoint(Disk& disk);
   void install_ledgers(const LedgerCopy& copy);
   void save_checkpoint();
   void update_state(MonotonicTime now);
@@ -49,6 +50,7 @@ class AccountService final : public Node {
   LedgerTable table_;
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;
+  LoadScale load_;
   /// Reused, because page faults would take longer than the copy.
   std::shared_ptr<ByteBuffer> checkpoint_buffer_ = std::make_shared<ByteBuffer>();
   std::optional<LedgerTransfer> transfer_;

@@ -210,6 +210,8 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
       ->capture_default_str();
   command.add_option("--gateways", options.gateway_count, "Number of gateways");
   command.add_option("--engines", options.engine_count, "Number of engines, three replicas each");
+  command.add_option("--account-services", options.account_service_count,
+                     "Number of account services; 4 make two shards, and 8 make four");
   command.add_option("--admins", options.admin_count, "Number of admin nodes");
   auto* accounts = command.add_option("--accounts", options.accounts_path, "accounts.csv to load");
   command.add_option("--account-count", options.account_count, "Number of generated accounts")

@@ -88,7 +88,7 @@ void HealthMonitor::probe_account_services(MonotonicTime now) {
 void HealthMonitor::on_snapshot_reply(const Datagram& datagram, MonotonicTime now) {
   Bytes payload = datagram.payload;
   if (const auto reply = consume_value<SnapshotReply>(payload); reply && reply->is_ready) {
-    snapshot_reply_time_ = now;
+    snapshot_reply_times_[shards_.get_service_shard(datagram.source)] = now;
   }
   if (datagram.source.index < service_links_.size()) {
     ServiceLink& link = service_links_[datagram.source.index];

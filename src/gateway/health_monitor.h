@@ -8,6 +8,7 @@
 #include "core/node_context.h"
 #include "gateway/orders/engine_link.h"
 #include "wire/stream_messages.h"
+#include "stream/account_shards.h"
 
 namespace kestrel::gateway {
 
@@ -27,9 +28,9 @@ class HealthMonitor {
   /// Asks each account service for a reply, for can_complete_login.
   void probe_account_services(MonotonicTime now);
   void on_snapshot_reply(const Datagram& datagram, MonotonicTime now);
-  /// Returns whether every group answers, and an account service has since `probe_time`.
+  /// Returns whether every group answers, and an account service of each shard has since `probe_time`.
   [[nodiscard]] bool can_complete_login(MonotonicTime probe_time) const {
-    return snapshot_reply_time_ >= probe_time && find_unavailable_state() == nullptr;
+    return std::ranges::min(snapshot_reply_times_) >= probe_time && find_unavailable_state() == nullptr;
   }
   /// Returns whether the sequencer is silent, and no other gateway reports that it has every group.
   [[nodiscard]] bool is_sequencer_down() const;
@@ -61,7 +62,8 @@ class HealthMonitor {
   std::optional<Duration> silence_;  // Of all groups. Absent until the first datagram.
   MonotonicTime last_time_;
   Duration outage_duration_{};  // Since the sequencer or a gateway with every group last answered.
-  MonotonicTime snapshot_reply_time_;
+  AccountShards shards_{node_.config};
+  std::vector<MonotonicTime> snapshot_reply_times_{shards_.get_count()};  // By shard.
   MonotonicTime link_check_time_;
   std::vector<ServiceLink> service_links_{node_.config.account_service_count};
   std::size_t peer_index_ = 0;  // Of the last request.

@@ -120,7 +120,7 @@ struct StatusRequest {
   Sequence applied_sequence{};   // The reply has the position of this, or else of its last.
   Sequence known_sequence{};     // The subscriber repairs its gaps before this by itself.
   Sequence released_sequence{};  // An account service's checkpoints need no event through this.
-  Flag needs_push = false;       // This replica is to send an account service the whole stream.
+  Flag needs_push = false;       // This replica is to send an account service its shard.
   std::array<std::uint8_t, 7> padding{};
 };
 
@@ -254,7 +254,7 @@ struct SnapshotRequest {
 };
 
 /// MessageKind::kLedgerTransfer: asks for ledgers by index. Indexes follow the order of account
-/// creation, so they are stable and equal at every account service.
+/// creation, so they are stable and equal at every account service of a shard.
 struct LedgerPageRequest {
   MonotonicTime request_time;
   std::uint32_t first_index = 0;
@@ -267,7 +267,7 @@ struct SnapshotReply {
   MonotonicTime request_time;
   Sequence sequence{};
   std::uint32_t first_index = kNoLedgerIndex;  // Set in reply to a LedgerPageRequest.
-  std::uint32_t account_count = 0;             // Of the exchange.
+  std::uint32_t account_count = 0;             // Of the shard.
   Flag is_ready = true;  // A service that is not ready answers only a request without accounts.
   std::array<std::uint8_t, 7> padding{};
 };

@@ -137,6 +137,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
   draw_genesis(random, scenario);
   draw_risk_settings(random, scenario.genesis);
   scenario.config.gateway_count = scenario.gateway_count;
+  scenario.config.account_service_count = scenario.gateway_count >= 4 ? 4 : 2;
   return scenario;
 }
 

@@ -5,6 +5,7 @@
 #include "sequencer/sequencer_node.h"
 #include "simulation/observed_gateway.h"
 #include "simulation/observed_replica.h"
+#include "stream/account_shards.h"
 
 namespace kestrel::simulation {
 
@@ -38,11 +39,14 @@ void SimulatedCluster::add_primary_client(const Login& login) {
 
 std::vector<Host*> SimulatedCluster::list_group(const Host& host) {
   const NodeId node_id = host.get_node_id();
+  const AccountShards shards{environment.scenario.config};
   std::vector<Host*> group;
   for (Host& other : hosts) {
     const NodeId other_id = other.get_node_id();
     if (other_id.role == node_id.role &&
-        (node_id.role != Role::kEngine || other_id.index == node_id.index)) {
+        (node_id.role != Role::kEngine || other_id.index == node_id.index) &&
+        (node_id.role != Role::kAccountService ||
+         shards.get_service_shard(other_id) == shards.get_service_shard(node_id))) {
       group.push_back(&other);
     }
   }

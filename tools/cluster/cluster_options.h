@@ -15,6 +15,7 @@ struct ClusterOptions {
   std::string profile = "small";
   std::optional<std::size_t> gateway_count;
   std::optional<std::size_t> engine_count;
+  std::optional<std::size_t> account_service_count;
   std::optional<std::size_t> admin_count;
   std::optional<std::size_t> account_count;
   std::optional<std::size_t> instrument_count;

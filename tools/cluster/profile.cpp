@@ -9,6 +9,7 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kMaxAdminCount = 8;
+constexpr std::size_t kMaxAccountServiceCount = 8;
 constexpr std::array<Profile, 4> kProfiles{{
     // Name, gateways, engines, accounts, instruments, polling.
     {"small", 2, 2, 100, 8, false},
@@ -44,6 +45,8 @@ Result<Profile> resolve_profile(const ClusterOptions& options) {
                                          profile.gateway_count));
   KESTREL_RETURN_IF_ERROR(
       override_count("--engines", options.engine_count, 1, kMaxEngineCount, profile.engine_count));
+  KESTREL_RETURN_IF_ERROR(override_count("--account-services", options.account_service_count, 2,
+                                         kMaxAccountServiceCount, profile.account_service_count));
   KESTREL_RETURN_IF_ERROR(
       override_count("--admins", options.admin_count, 1, kMaxAdminCount, profile.admin_count));
   KESTREL_RETURN_IF_ERROR(override_count("--account-count", options.account_count, 0,

@@ -1,6 +1,7 @@
 #include "admin/queries/cluster_reader.h"
 
 #include "admin/api/subject_errors.h"
+#include "stream/account_shards.h"
 #include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
@@ -131,11 +132,12 @@ ApiResult<ReferenceSnapshot> ClusterReader::fetch_reference_events(Sequence afte
 }
 
 ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequence min_sequence) {
-  std::size_t service_index = service_index_;
+  const AccountShards shards{context_.config};
+  std::size_t copy_index = service_copy_index_;
   LedgerSnapshot snapshot;
   const auto poll = make_retrying_poll([&](MonotonicTime now) {
     endpoint_->send(
-        make_account_service_node(service_index++ % context_.config.account_service_count),
+        shards.get_service(shards.get_account_shard(account_id), copy_index++),
         MessageKind::kSnapshotRequest, to_bytes(SnapshotRequest{now}), to_bytes(account_id));
   });
   const auto on_reply = [&](Datagram datagram, MonotonicTime) {
@@ -143,7 +145,7 @@ ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequ
     const auto ledger = consume_value<AccountLedger>(datagram.payload);
     if (header && ledger && ledger->account_id == account_id && header->sequence >= min_sequence) {
       snapshot = {header->sequence, *ledger};
-      service_index_ = datagram.source.index;
+      service_copy_index_ = shards.get_copy_index(datagram.source);
       progress_ = Progress::kComplete;
     }
   };
@@ -156,13 +158,25 @@ ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequ
 }
 
 ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
-  LedgerTransfer transfer{context_, min_sequence};
+  LedgerCopy copy{.first_sequence = kMaxSequence};
+  for (std::uint32_t shard = 0; shard < AccountShards{context_.config}.get_count(); ++shard) {
+    const auto part = fetch_shard_ledgers(shard, min_sequence);
+    KESTREL_RETURN_IF_ERROR(part);
+    copy.first_sequence = std::min(copy.first_sequence, part->first_sequence);
+    copy.last_sequence = std::max(copy.last_sequence, part->last_sequence);
+    copy.ledgers.insert(copy.ledgers.end(), part->ledgers.begin(), part->ledgers.end());
+  }
+  return copy;
+}
+
+ApiResult<LedgerCopy> ClusterReader::fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence) {
+  LedgerTransfer transfer{context_, shard, min_sequence};
   std::optional<LedgerCopy> copy;
   const auto poll = [&](MonotonicTime now) { transfer.on_poll(now); };
   const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
     Bytes payload = datagram.payload;
     const auto header = consume_value<SnapshotReply>(payload);
-    if (header && header->sequence >= min_sequence) {
+    if (header && header->sequence >= min_sequence && transfer.is_source(datagram.source)) {
       copy = transfer.on_reply(datagram, now);
       progress_ = copy ? Progress::kComplete : Progress::kPartial;
     }

@@ -86,6 +86,7 @@ class ClusterReader {
       std::span<const OutcomeRequest> requests);
 
  private:
+  ApiResult<LedgerCopy> fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence);
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
 
   /// Returns false to have the page requested again.
@@ -108,7 +109,7 @@ class ClusterReader {
   std::function<bool()> is_cancelled_;
   MonotonicTime cancellation_check_time_;
   Progress progress_{};
-  std::size_t service_index_ = 0;  // Of the account service that answered last.
+  std::size_t service_copy_index_ = 0;  // Of the account service that answered last.
   std::uint64_t last_tag_;
 };
 

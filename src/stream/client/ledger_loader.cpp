@@ -23,9 +23,9 @@ LedgerLoader::LedgerLoader(const NodeContext& context, const PartitionState& par
       walker_{walker},
       listener_{listener},
       generation_{context.genesis.generation},
-      service_count_{context.config.account_service_count},
+      shards_{context.config},
       max_fresh_lag_{context.config.stream.retention_event_count},
-      preferred_service_index_{context.node_id.index},
+      preferred_copy_indexes_(shards_.get_count(), context.node_id.index),
       request_count_{context.metrics.add_counter("snapshot_requests_total",
                                                  "Account snapshots requested, with retries")},
       ahead_count_{context.metrics.add_counter(
@@ -67,8 +67,8 @@ void LedgerLoader::on_reply(const Datagram& datagram, MonotonicTime now) {
     return;  // Every service answers a probe, and the slowest does so last.
   }
   timer_.on_reply(header->request_time, now);
-  preferred_service_index_ =
-      datagram.source.index + (get_lag(header->sequence) > max_fresh_lag_ ? 1 : 0);
+  preferred_copy_indexes_[shards_.get_service_shard(datagram.source)] =
+      shards_.get_copy_index(datagram.source) + (get_lag(header->sequence) > max_fresh_lag_ ? 1 : 0);
   for (const AccountLedger& ledger : reply_ledgers_) {
     on_snapshot(ledger, header->sequence);
   }
@@ -99,19 +99,19 @@ void LedgerLoader::admit_loads(std::size_t max_count) {
 }
 
 void LedgerLoader::send_requests(MonotonicTime now, std::size_t max_count) {
-  std::map<std::size_t, std::vector<AccountId>> batches;  // By account service.
+  std::map<NodeId, std::vector<AccountId>> batches;  // By account service.
   requests_.send_due_requests(
       now, timer_.get_timeout(),
       [&](AccountId account_id) {
-        std::optional<std::size_t>& service_index = loads_.at(account_id).service_index;
-        service_index =
-            (service_index ? *service_index + 1 : preferred_service_index_) % service_count_;
-        batches[*service_index].push_back(account_id);
+        const std::uint32_t shard = shards_.get_account_shard(account_id);
+        std::optional<std::size_t>& copy_index = loads_.at(account_id).copy_index;
+        copy_index = copy_index ? *copy_index + 1 : preferred_copy_indexes_[shard];
+        batches[shards_.get_service(shard, *copy_index)].push_back(account_id);
         request_count_.add();
       },
       max_count);
-  for (const auto& [index, account_ids] : batches) {
-    send_array(transport_, make_account_service_node(index), MessageKind::kSnapshotRequest,
+  for (const auto& [service, account_ids] : batches) {
+    send_array(transport_, service, MessageKind::kSnapshotRequest,
                SnapshotRequest{now}, account_ids, kMaxSnapshotCount);
   }
 }
@@ -133,7 +133,7 @@ void LedgerLoader::on_snapshot(const AccountLedger& ledger, Sequence snapshot_se
     waiting_loads_.erase({load.min_sequence, account_id});
     walker_.cancel_walk(load.walk_id);
   }
-  if (lag > max_fresh_lag_ && service_count_ > 1 && !load.is_optional) {
+  if (lag > max_fresh_lag_ && shards_.count_copies(0) > 1 && !load.is_optional) {
     requests_.add_request(account_id, poll_time_ + kNewerSnapshotDelay);
   } else {
     requests_.remove_request(account_id);

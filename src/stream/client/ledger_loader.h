@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "stream/account_shards.h"
 #include "stream/client/chain_walker.h"
 #include "stream/client/partition_state.h"
 #include "stream/client/stream_listener.h"
@@ -48,7 +49,7 @@ class LedgerLoader {
     /// Consecutive in the chain, newest first. They survive a failed walk and a newer snapshot.
     std::deque<StreamEvent> events;
     std::vector<Sequence> chain_heads;         // Of the runs that were dropped from `events`.
-    std::optional<std::size_t> service_index;  // Of the last attempt.
+    std::optional<std::size_t> copy_index;  // Of the service of the last attempt.
   };
 
   void admit_loads(std::size_t max_count);
@@ -68,9 +69,9 @@ class LedgerLoader {
   ChainWalker& walker_;
   StreamListener& listener_;
   std::uint8_t generation_;
-  std::size_t service_count_;
+  AccountShards shards_;
   std::uint64_t max_fresh_lag_;  // The later events of such a snapshot are in retention.
-  std::size_t preferred_service_index_;
+  std::vector<std::size_t> preferred_copy_indexes_;  // By shard.
   std::unordered_map<AccountId, Load> loads_;
   /// Keeps a login storm out of the ordered containers below. Can name canceled loads.
   std::deque<AccountId> queued_account_ids_;

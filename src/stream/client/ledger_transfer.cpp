@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "stream/account_shards.h"
 #include "stream/send_array.h"
 #include "wire/stream_messages.h"
 
@@ -13,14 +14,15 @@ constexpr std::size_t kWindowSize = 32;
 
 }  // namespace
 
-LedgerTransfer::LedgerTransfer(const NodeContext& context, Sequence min_sequence)
+LedgerTransfer::LedgerTransfer(const NodeContext& context, std::uint32_t shard, Sequence min_sequence)
     : transport_{context.transport},
       min_sequence_{min_sequence},
       page_size_(std::min(kMaxSnapshotCount,
                           get_array_capacity<SnapshotReply, AccountLedger>(context.config))),
       requests_{kWindowSize} {
-  for (std::size_t index = 0; index < context.config.account_service_count; ++index) {
-    if (const NodeId source = make_account_service_node(index); source != context.node_id) {
+  const AccountShards shards{context.config};
+  for (std::size_t index = 0; index < shards.count_copies(shard); ++index) {
+    if (const NodeId source = shards.get_service(shard, index); source != context.node_id) {
       sources_.push_back(source);
     }
   }
@@ -31,7 +33,7 @@ std::optional<LedgerCopy> LedgerTransfer::on_reply(const Datagram& datagram, Mon
   Bytes payload = datagram.payload;
   const auto header = consume_value<SnapshotReply>(payload);
   std::vector<AccountLedger> page;
-  if (!header || datagram.source.role != Role::kAccountService || !decode_array(payload, page) ||
+  if (!header || !is_source(datagram.source) || !decode_array(payload, page) ||
       !requests_.contains(header->first_index) || header->sequence < min_sequence_) {
     return std::nullopt;
   }

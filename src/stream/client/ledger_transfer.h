@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -12,7 +13,7 @@
 
 namespace kestrel {
 
-/// The ledgers of all accounts that existed at `first_sequence`. Each is exact at some sequence
+/// The ledgers of the accounts that existed at `first_sequence`. Each is exact at some sequence
 /// from `first_sequence` through `last_sequence`, so replaying that range makes them one snapshot.
 struct LedgerCopy {
   Sequence first_sequence{};
@@ -20,13 +21,16 @@ struct LedgerCopy {
   std::vector<AccountLedger> ledgers;
 };
 
-/// Pages once through all ledgers of the account services, which keep applying events meanwhile.
+/// Pages once through the ledgers of one shard, whose account services keep applying events meanwhile.
 class LedgerTransfer {
  public:
-  /// Asks every account service in turn, except `context.node_id`. One that is behind
+  /// Asks each service of `shard` in turn, except `context.node_id`. One that is behind
   /// `min_sequence` counts as silent.
-  LedgerTransfer(const NodeContext& context, Sequence min_sequence);
+  LedgerTransfer(const NodeContext& context, std::uint32_t shard, Sequence min_sequence);
 
+  [[nodiscard]] bool is_source(NodeId node_id) const {
+    return std::ranges::find(sources_, node_id) != sources_.end();
+  }
   /// Handles a kSnapshotReply to this transfer's requests. Returns the copy, once, when complete.
   [[nodiscard]] std::optional<LedgerCopy> on_reply(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "stream/account_shards.h"
 #include "stream/send_array.h"
 #include "wire/mold.h"
 
@@ -26,16 +27,29 @@ constexpr std::size_t kMaxStepBacklog = 4096;
 /// A late report only overstates exposure, but any other event must bind the next order.
 bool is_trade_report(const StreamEvent& event) { return event.type == EventType::kTradeReport; }
 
+AccountFilter select_accounts(const NodeContext& context) {
+  return context.node_id.role == Role::kAccountService
+             ? AccountShards{context.config}.get_filter(context.node_id)
+             : AccountFilter{};
+}
+
+/// The services of a shard start at different backups, and the backups have equal work.
+NodeId select_push_source(const NodeContext& context) {
+  const std::size_t copy_index = AccountShards{context.config}.get_copy_index(context.node_id);
+  return make_sequencer_node(1 + copy_index % 2);
+}
+
 }  // namespace
 
 StreamReceiver::StreamReceiver(const NodeContext& context, RangeFetcher::EventHandler handler)
-    : fetcher_{context, get_base_sequence(context.genesis), std::move(handler)},
+    : fetcher_{context, get_base_sequence(context.genesis), std::move(handler), select_accounts(context)},
       transport_{context.transport},
       config_{context.config.stream},
       is_gateway_{context.node_id.role == Role::kGateway},
       is_pushed_{!is_gateway_ && config_.fanout == StreamFanout::kPartitioned},
+      is_filtered_{is_gateway_ || !select_accounts(context).selects_all()},
       generation_range_{get_generation_range(context.genesis.generation)},
-      push_source_{make_sequencer_node(1 + context.node_id.index % 2)},
+      push_source_{select_push_source(context)},
       gap_count_{context.metrics.add_counter("stream_gaps_total", "Gaps in the live stream")},
       silence_count_{context.metrics.add_counter(
           "stream_silences_total", "Times that the stream resumed after silence_timeout")},
@@ -326,9 +340,8 @@ std::optional<SequenceRange> StreamReceiver::decode_live_packet(Bytes payload) {
     return decode_mold_packet(payload, events_);
   }
   const auto header = decode_range_packet(payload, events_);
-  // Only a partition omits sequences.
   if (!header || header->status != RangeStatus::kOk ||
-      (!is_gateway_ && header->range.get_count() != events_.size())) {
+      (!is_filtered_ && header->range.get_count() != events_.size())) {
     return std::nullopt;
   }
   return header->range;

@@ -5,11 +5,19 @@
 
 namespace kestrel {
 
-void select_events(EventSpan events, EventFilter filter, std::vector<StreamEvent>& output) {
-  std::ranges::copy_if(events, std::back_inserter(output), [&](const StreamEvent& event) {
-    return (!filter.partition || is_in_partition(event, *filter.partition)) &&
-           filter.accounts.selects(event.account_id);
-  });
+EventSpan filter_events(EventSpan events, EventFilter filter, std::vector<StreamEvent>& buffer) {
+  if (filter.selects_all()) {
+    return events;
+  }
+  buffer.resize(std::max(buffer.size(), events.size()));
+  StreamEvent* end = buffer.data();
+  for (const StreamEvent& event : events) {
+    if (!filter.partition || is_in_partition(event, *filter.partition)) {
+      *end = event;  // A branch on the account's shard would be unpredictable.
+      end += filter.accounts.selects(event.account_id) ? 1 : 0;
+    }
+  }
+  return {buffer.data(), end};
 }
 
 /// The chains advance in turns, so that their cache misses overlap.
@@ -47,13 +55,14 @@ Sequence find_newest_sequence(const std::vector<HistoryQuery>& queries) {
 }
 
 void RangeSelection::read_journal(TradeJournalReader& reader) {
+  std::vector<StreamEvent> buffer;
   while (!unread_range.is_empty()) {
     const EventSpan part = reader.find_events(unread_range.after + 1, unread_range.get_count());
     if (part.empty()) {
       hole_end = reader.find_hole_end(unread_range.after + 1);
       return;
     }
-    select_events(part, filter, events);
+    std::ranges::copy(filter_events(part, filter, buffer), std::back_inserter(events));
     unread_range.after = unread_range.after + part.size();
   }
 }

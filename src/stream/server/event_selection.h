@@ -18,8 +18,9 @@ struct EventFilter {
   [[nodiscard]] bool selects_all() const { return !partition && accounts.selects_all(); }
 };
 
-/// Appends to `output` the `events` that pass `filter`.
-void select_events(EventSpan events, EventFilter filter, std::vector<StreamEvent>& output);
+/// Returns the `events` that pass `filter`. Unless all do, they are stored in `buffer`.
+[[nodiscard]] EventSpan filter_events(EventSpan events, EventFilter filter,
+                                      std::vector<StreamEvent>& buffer);
 
 /// Returns the event with that sequence and any that follow, or an empty span.
 using EventFinder = std::function<EventSpan(Sequence)>;

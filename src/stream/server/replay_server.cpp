@@ -107,11 +107,7 @@ std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header
     EventSpan remainder = store_.find_recent_events(header.range.after + 1);
     EventSpan events = consume_prefix(remainder, range.last - header.range.after);
     header.range.last = header.range.after + events.size();
-    if (!filter.selects_all()) {
-      events_.clear();
-      select_events(events, filter, events_);
-      events = events_;
-    }
+    events = filter_events(events, filter, selected_events_);
     send_range(destination, MessageKind::kRetransmitReply, header, events);
     sent_count += events.size();
     header.range.after = header.range.last;

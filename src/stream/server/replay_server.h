@@ -69,6 +69,7 @@ class ReplayServer {
   ReplayQueue queue_;
   MonotonicTime poll_time_;
   std::vector<StreamEvent> events_;  // Of the reply in progress.
+  std::vector<StreamEvent> selected_events_;
   ByteBuffer packet_;
   Metric& retransmitted_count_;
   Metric& history_count_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "stream/send_array.h"
+#include "stream/server/event_selection.h"
 #include "stream/server/send_range.h"
 #include "wire/mold.h"
 
@@ -34,6 +35,7 @@ StreamPublisher::StreamPublisher(const NodeContext& context, const TradeStore& s
       partition_capacity_{compute_burst_event_count(context.config, kPartitionBurstEventCount)},
       partitions_(kMaxGatewayCount),
       pushed_sequences_(is_partitioned_ ? context.config.account_service_count : 0, kMaxSequence),
+      shards_{context.config},
       packet_count_{context.metrics.add_counter("stream_published_packets_total",
                                                 "Live stream packets or bursts, with heartbeats")},
       lag_gauge_{context.metrics.add_gauge("stream_unpublished_events",
@@ -153,7 +155,7 @@ void StreamPublisher::publish_whole_stream(Sequence last, MonotonicTime now) {
   }
 }
 
-/// With partitions, each account service selects a backup to send it the whole stream. That spares
+/// With partitions, each account service selects a backup to send it its shard. That spares
 /// the leader two thirds of its bytes, and the service a round trip for each window of events.
 void StreamPublisher::push_to_services(std::size_t max_count) {
   const SequenceRange recent_range = store_.get_recent_range();
@@ -172,7 +174,9 @@ void StreamPublisher::push_to_services(std::size_t max_count) {
     if (events.size() >= partition_capacity_ ||
         context_.transport.is_link_ready(service, Urgency::kBackground)) {
       const SequenceRange range{pushed_sequence, pushed_sequence + events.size()};
-      send_range(context_, service, MessageKind::kStream, {.range = range}, events, packet_);
+      const EventFilter filter{.accounts = shards_.get_filter(service)};
+      send_range(context_, service, MessageKind::kStream, {.range = range},
+                 filter_events(events, filter, shard_events_), packet_);
       pushed_sequence = range.last;
     }
     has_deferred_work_ = has_deferred_work_ || pushed_sequence < recent_range.last;

@@ -74,6 +74,8 @@ class StreamPublisher {
   std::vector<Partition> partitions_;  // By gateway.
   std::vector<GatewayId> active_gateway_ids_;
   std::vector<Sequence> pushed_sequences_;  // By account service; kMaxSequence without a push.
+  AccountShards shards_;
+  std::vector<StreamEvent> shard_events_;
   Metric& packet_count_;
   Metric& lag_gauge_;
 };

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/node_context.h"
+#include "stream/account_shards.h"
 #include "stream/running_timer.h"
 #include "wire/stream_messages.h"
 
@@ -24,7 +25,7 @@ class SubscriberTable {
   };
 
   explicit SubscriberTable(const ClusterConfig& config)
-      : service_count_{config.account_service_count} {}
+      : shards_{config} {}
 
   void add_request(NodeId source, const StatusRequest& request) {
     subscribers_[source] = {request, timer_.get_elapsed()};
@@ -48,7 +49,9 @@ class SubscriberTable {
   [[nodiscard]] Sequence get_released_sequence() const;
 
  private:
-  std::size_t service_count_;
+  [[nodiscard]] Sequence get_released_sequence(std::uint32_t shard) const;
+
+  AccountShards shards_;
   std::map<NodeId, Subscriber> subscribers_;
   RunningTimer timer_{2s};
 };

@@ -81,6 +81,48 @@ TEST_F(AccountServiceTest, EmptyDiskLeavesAPeerThatRetentionHasPassed) {
   restart_service(2);
 }
 
+TEST_F(AccountServiceTest, AddedServicesSplitTheAccountsAlthoughTheJournalIsTrimmed) {
+  config_.account_service_count = 4;
+  config_.stream.fanout = StreamFanout::kPartitioned;
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    const ByteBuffer checkpoint = serialize_state(*servers_[index]);
+    Bytes remaining = checkpoint;
+    start_server(index);
+    servers_[index]->load_state(remaining);
+  }
+  const auto get_trimmed_sequence = [&] {
+    return JournalCatalog::load_progress(endpoints_[make_sequencer_node(1)].disk).trimmed_sequence;
+  };
+  const Sequence trimmed_sequence = get_trimmed_sequence();
+  ASSERT_GT(trimmed_sequence, Sequence{});
+  for (const std::uint16_t index : {0, 1}) {
+    start_service(index);
+    start_gateway(index);
+  }
+  start_service(2);
+  commit_batches();
+  EXPECT_EQ(get_trimmed_sequence(), trimmed_sequence) << "shard 1 has only one copy";
+
+  start_service(3);
+  loss_rate_ = 0.02;
+  commit_event(make_event(EventType::kAccountCreated, AccountId{kAccountCount + 1}, Transfer{}));
+  commit_batches();
+  EXPECT_GT(get_trimmed_sequence(), trimmed_sequence);
+  for (std::size_t index = 0; index < services_.size(); ++index) {
+    ASSERT_TRUE(run_until([&] {
+      return services_[index]->is_ready() &&
+             services_[index]->get_applied_sequence() == get_last_sequence();
+    }));
+    EXPECT_EQ(services_[index]->get_ledger_table().get_ledgers().size(),
+              kAccountCount / 2 + index % 2);
+  }
+  services_[0].reset();
+  services_[3].reset();
+  log_in(kAccount);
+  log_in(kOtherAccount);
+  expect_exact_ledgers();
+}
+
 TEST_F(AccountServiceTest, EmptyDiskCopiesExactStateFromPeerThatKeepsChanging) {
   get_disk().erase_files();
   start_service(0);
@@ -161,7 +203,7 @@ TEST_F(AccountServiceTest, CatchesUpAtTwiceTheOpeningRateOverSlowLossyNetwork) {
 
 TEST_F(AccountServiceTest, ToolPagesThroughAllLedgersOfTheSurvivingService) {
   services_[1].reset();
-  LedgerTransfer transfer{make_context(kToolNode), Sequence{}};
+  LedgerTransfer transfer{make_context(kToolNode), 0, Sequence{}};
   std::optional<LedgerCopy> copy;
   on_tool_datagram_ = [&](const Datagram& datagram) {
     copy = copy ? copy : transfer.on_reply(datagram, now_);

@@ -108,8 +108,8 @@ TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
   servers_[1].reset();
   servers_[2].reset();
   measure_repair();
+  ASSERT_TRUE(run_until_current(250ms));  // No backup pushes to the account services either.
   run_for(RetryTimer::kMaxTimeout);
-  // No backup pushes to the account services either.
   const std::size_t service_count = is_partitioned() ? config_.account_service_count : 0;
   EXPECT_EQ(get_retransmitted_count(leader_index_), get_fetched_count(100) + 100 * service_count);
 }
@@ -120,12 +120,12 @@ TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
     return packet.kind == MessageKind::kRetransmitReply &&
            packet.payload.size() > sizeof(RangeHeader) && ++reply_count > 1;
   };
-  commit_lost_trades(100);
+  commit_lost_trades(400);  // More than one datagram has.
   commit_trades(kAccount, 100);
   ASSERT_TRUE(run_until([&] { return !is_current(); }));
   EXPECT_FALSE(run_until([&] { return is_current(); }, 10s));
   EXPECT_GT(gateways_[0]->subscriber.get_applied_sequence(), Sequence{1});
-  EXPECT_LT(gateways_[0]->subscriber.get_applied_sequence(), Sequence{101});
+  EXPECT_LT(gateways_[0]->subscriber.get_applied_sequence(), Sequence{401});
   EXPECT_LT(get_metric(kGatewayNode, "stream_repair_requests_total"), 250);
   expect_exact_ledgers();
 

@@ -318,8 +318,10 @@ void StreamFixture::poll_nodes() {
     }
     gateways_[index]->subscriber.on_poll(now_);
   }
-  if (services_[2]) {
-    services_[2]->on_poll({now_});
+  for (const int index : {2, 3}) {
+    if (services_[index]) {
+      services_[index]->on_poll({now_});
+    }
   }
 }
 
@@ -334,8 +336,10 @@ void StreamFixture::collect_packets() {
         send_packet({source, make_gateway_node(GatewayId{index}), kind, payload});
         send_packet({source, make_account_service_node(index), kind, payload});
       }
-      if (services_[2]) {
-        send_packet({source, make_account_service_node(2), kind, payload});
+      for (const std::size_t index : {2, 3}) {
+        if (services_[index]) {
+          send_packet({source, make_account_service_node(index), kind, payload});
+        }
       }
     }
   }

@@ -120,7 +120,7 @@ class StreamFixture : public testing::Test {
   std::vector<StreamEvent> events_;
   std::map<NodeId, Endpoint> endpoints_;
   std::array<std::optional<StreamServer>, kReplicaCount> servers_;
-  std::array<std::optional<AccountService>, 3> services_;  // start_nodes omits the third.
+  std::array<std::optional<AccountService>, 4> services_;  // start_nodes starts two.
   std::array<std::optional<RecordingGateway>, 2> gateways_;
 
  private:
