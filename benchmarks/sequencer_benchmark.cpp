@@ -37,7 +37,7 @@ constexpr Topology kShardedTopology{400'000, 100, 32, 4};
 constexpr Topology kSmokeTopology{400, 4, 2};
 constexpr std::size_t kStubThreadCount = 4;  // For each of the two kinds of stub.
 constexpr Duration kStubInterval = 1ms;      // As batched sends across hosts.
-constexpr Duration kWarmupDuration = 3s;  // The replicas' memory has then reached its size.
+constexpr Duration kWarmupDuration = 3s;     // The replicas' memory has then reached its size.
 constexpr Duration kMeasuredDuration = 2s;
 constexpr Duration kSampleInterval = 5ms;
 constexpr Duration kPauseDuration = 1s;
@@ -354,11 +354,12 @@ std::map<std::string, std::uint64_t> read_counts(const Cluster& cluster) {
   const auto sum_bytes = [&](Role role) {
     return cluster.sum_metric(role, "udp_bytes_received_total");
   };
-  return {{"reports", cluster.sum_metric(Role::kGateway, "events")},
-          {"bytes_to_gateways", sum_bytes(Role::kGateway)},
-          {"bytes_to_sequencers", sum_bytes(Role::kSequencer)},
-          {"bytes_to_services", sum_bytes(Role::kAccountService)},
-          {"retransmits", cluster.sum_metric(Role::kSequencer, "replay_retransmitted_events_total")}};
+  return {
+      {"reports", cluster.sum_metric(Role::kGateway, "events")},
+      {"bytes_to_gateways", sum_bytes(Role::kGateway)},
+      {"bytes_to_sequencers", sum_bytes(Role::kSequencer)},
+      {"bytes_to_services", sum_bytes(Role::kAccountService)},
+      {"retransmits", cluster.sum_metric(Role::kSequencer, "replay_retransmitted_events_total")}};
 }
 
 /// A thread name's counter is the CPU time in ns of its busiest thread. It and those of read_counts

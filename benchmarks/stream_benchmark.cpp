@@ -242,7 +242,8 @@ void poll_with_long_journal(benchmark::State& state) {
   disk.restore_image(image);
   StreamServer server{workload.make_context(make_sequencer_node()), disk};
   StreamState stream_state{workload.make_context(make_sequencer_node()).genesis};
-  const StreamEvent last_event{.sequence = workload.get_last_sequence(), .account_id = AccountId{1}};
+  const StreamEvent last_event{.sequence = workload.get_last_sequence(),
+                               .account_id = AccountId{1}};
   stream_state.append_events({&last_event, 1});
   const ByteBuffer checkpoint = serialize_state(stream_state);
   Bytes checkpoint_bytes = checkpoint;

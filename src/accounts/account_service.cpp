@@ -85,8 +85,8 @@ void AccountService::on_stop() { save_checkpoint(); }
 void AccountService::load_checkpoint(Disk& disk) {
   auto checkpoint = checkpoints_.load_newest();
   // After services were added, the shard that this one had contains its new one.
-  for (std::uint32_t count = table_.get_filter().modulus / 2; count > 0 && checkpoint && !*checkpoint;
-       count /= 2) {
+  for (std::uint32_t count = table_.get_filter().modulus / 2;
+       count > 0 && checkpoint && !*checkpoint; count /= 2) {
     checkpoint = read_newest_checkpoint(
         disk, format_checkpoint_name({count, context_.node_id.index % count}), kCheckpointVersion);
   }

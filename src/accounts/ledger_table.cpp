@@ -35,7 +35,8 @@ void LedgerTable::apply_events(EventSpan events) {
 }
 
 inline void LedgerTable::prefetch_ledger(AccountId account_id) const {
-  if (const AccountIndex index = indexes_.find_index(get_key(account_id)); index != kNoAccountIndex) {
+  if (const AccountIndex index = indexes_.find_index(get_key(account_id));
+      index != kNoAccountIndex) {
     ledgers_[index].prefetch_fields();
   }
 }

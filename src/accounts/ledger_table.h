@@ -20,7 +20,8 @@ class LedgerTable {
   [[nodiscard]] AccountFilter get_filter() const { return accounts_; }
   /// Skips the ledgers of other accounts.
   void replace_ledgers(std::span<const AccountLedger> ledgers);
-  /// Skips the events of other accounts, and those that a ledger already reflects. Aborts if an account's chain is broken.
+  /// Skips the events of other accounts, and those that a ledger already reflects. Aborts if an
+  /// account's chain is broken.
   void apply_events(EventSpan events);
 
   /// Returns a ledger with epoch 0 if the account does not exist.

@@ -156,8 +156,7 @@ std::uint64_t ChannelSender::send_segment(std::uint64_t previous_count, std::uin
   const std::size_t count = append_time_marks(run);
   header.mark_count = (buffer_.size() - sizeof(header)) / sizeof(TimeMark);
   std::ranges::copy(to_bytes(header), buffer_.begin());
-  router_.send_segment(paths_.get_path(), buffer_,
-                       run.bytes.first(run.get_prefix_size(count)));
+  router_.send_segment(paths_.get_path(), buffer_, run.bytes.first(run.get_prefix_size(count)));
   return previous_count + count;
 }
 
@@ -192,7 +191,7 @@ std::size_t ChannelSender::append_time_marks(const MessageRun& run) {
     }
     if (needs_mark) {
       append_value(buffer_, TimeMark{static_cast<std::uint32_t>(run.get_prefix_size(index)),
-                                            static_cast<std::uint32_t>(delay_ns)});
+                                     static_cast<std::uint32_t>(delay_ns)});
     }
   }
   return run.get_count();

@@ -7,8 +7,8 @@
 #include "channel/channel_client.h"
 #include "core/node_context.h"
 #include "gateway/orders/engine_link.h"
-#include "wire/stream_messages.h"
 #include "stream/account_shards.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel::gateway {
 
@@ -28,9 +28,11 @@ class HealthMonitor {
   /// Asks each account service for a reply, for can_complete_login.
   void probe_account_services(MonotonicTime now);
   void on_snapshot_reply(const Datagram& datagram, MonotonicTime now);
-  /// Returns whether every group answers, and an account service of each shard has since `probe_time`.
+  /// Returns whether every group answers, and an account service of each shard has since
+  /// `probe_time`.
   [[nodiscard]] bool can_complete_login(MonotonicTime probe_time) const {
-    return std::ranges::min(snapshot_reply_times_) >= probe_time && find_unavailable_state() == nullptr;
+    return std::ranges::min(snapshot_reply_times_) >= probe_time &&
+           find_unavailable_state() == nullptr;
   }
   /// Returns whether the sequencer is silent, and no other gateway reports that it has every group.
   [[nodiscard]] bool is_sequencer_down() const;

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace kestrel {
 namespace {
@@ -10,6 +11,20 @@ namespace {
 constexpr std::size_t kMaxBatchSize = 256;
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 1ms;
+constexpr std::size_t kMaxTaskCount = 64;
+constexpr MessageKind kTaskKind = kPathProbeKind;  // Only a UdpSender itself sends probes.
+
+class TaskTransport final : public Transport {
+ public:
+  explicit TaskTransport(UdpSender& sender) : sender_{sender} {}
+
+  void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override {
+    sender_.send({destination, kind, header, body});
+  }
+
+ private:
+  UdpSender& sender_;
+};
 
 }  // namespace
 
@@ -44,7 +59,27 @@ void BackgroundSender::send(const OutboundDatagram& datagram, const SocketAddres
   header_buffer_.clear();
   append_bytes(header_buffer_, std::as_bytes(std::span{&header, 1}));
   append_bytes(header_buffer_, datagram.header);
-  while (!producer_.push(to_underlying(datagram.kind), header_buffer_, datagram.body)) {
+  push_record(datagram.kind, header_buffer_, datagram.body);
+}
+
+void BackgroundSender::run_task(Transport::SendTask task) {
+  for (destroy_finished_tasks(); tasks_.size() >= kMaxTaskCount; destroy_finished_tasks()) {
+    wake_thread();
+    std::this_thread::yield();
+  }
+  const Transport::SendTask* const address = &tasks_.emplace_back(std::move(task));
+  push_record(kTaskKind, std::as_bytes(std::span{&address, 1}), {});
+}
+
+void BackgroundSender::destroy_finished_tasks() {
+  for (const std::uint64_t count = finished_task_count_; destroyed_task_count_ < count;
+       ++destroyed_task_count_) {
+    tasks_.pop_front();
+  }
+}
+
+void BackgroundSender::push_record(MessageKind kind, Bytes header, Bytes body) {
+  while (!producer_.push(to_underlying(kind), header, body)) {
     wake_thread();
     std::this_thread::yield();
   }
@@ -52,6 +87,7 @@ void BackgroundSender::send(const OutboundDatagram& datagram, const SocketAddres
 }
 
 void BackgroundSender::publish_counters() {
+  destroy_finished_tasks();
   for (auto& [source, destination, forwarded_value] : counters_) {
     const std::uint64_t value = source.get_value();
     destination.add(value - std::exchange(forwarded_value, value));
@@ -101,16 +137,25 @@ void BackgroundSender::send_batch() {
   const std::scoped_lock lock{mutex_};
   for (std::size_t count = 0; count < kMaxBatchSize && consumer_.has_record(); ++count) {
     const auto [tag, record] = consumer_.peek().value();
-    RecordHeader header;
-    std::memcpy(&header, record.data(), sizeof(header));
-    if (header.tool_address.get_port() != 0) {
-      sender_.set_tool_address(header.destination, header.tool_address);
-    }
-    sender_.send(
-        {header.destination, static_cast<MessageKind>(tag), {}, record.subspan(sizeof(header))});
+    send_record(static_cast<MessageKind>(tag), record);
     consumer_.pop();
   }
   sender_.flush();
+}
+
+void BackgroundSender::send_record(MessageKind kind, Bytes record) {
+  if (kind == kTaskKind) {
+    TaskTransport transport{sender_};
+    (*std::bit_cast<const Transport::SendTask*>(load_value<std::uintptr_t>(record)))(transport);
+    ++finished_task_count_;
+    return;
+  }
+  RecordHeader header;
+  std::memcpy(&header, record.data(), sizeof(header));
+  if (header.tool_address.get_port() != 0) {
+    sender_.set_tool_address(header.destination, header.tool_address);
+  }
+  sender_.send({header.destination, kind, {}, record.subspan(sizeof(header))});
 }
 
 }  // namespace kestrel

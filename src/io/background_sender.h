@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -30,13 +31,15 @@ class BackgroundSender {
   /// Waits for the thread if the queue is full. `tool_address` is null unless the destination is a
   /// tool.
   void send(const OutboundDatagram& datagram, const SocketAddress* tool_address);
+  /// Queues `task` behind the datagrams. Waits for the thread if too many tasks are queued.
+  void run_task(Transport::SendTask task);
   /// Call it after each batch of sends.
   void flush() {
     if (std::exchange(has_unflushed_records_, false) && producer_.take_wakeup_request()) {
       wake_thread();
     }
   }
-  /// Adds the increase of the thread's counters to the node's.
+  /// Adds the increase of the thread's counters to the node's, and destroys the finished tasks.
   void publish_counters();
 
  private:
@@ -52,10 +55,13 @@ class BackgroundSender {
     std::uint64_t forwarded_value = 0;
   };
 
+  void push_record(MessageKind kind, Bytes header, Bytes body);
+  void destroy_finished_tasks();
   void wake_thread();
   void run_thread(const std::stop_token& stop_token);
   void wait_for_records(std::uint32_t wakeup_count, Duration idle_duration);
   void send_batch();
+  void send_record(MessageKind kind, Bytes record);
 
   Wakeup wakeup_;
   std::unique_ptr<RingMemory<4 << 20>> ring_memory_;
@@ -63,7 +69,10 @@ class BackgroundSender {
   ByteBuffer header_buffer_;
   bool has_unflushed_records_ = false;
   std::vector<ForwardedCounter> counters_;
+  std::deque<Transport::SendTask> tasks_;  // The ring has their addresses.
+  std::uint64_t destroyed_task_count_ = 0;
   alignas(128) RingConsumer consumer_;
+  std::atomic<std::uint64_t> finished_task_count_{0};
   std::atomic<std::uint32_t> wakeup_count_{0};
   Metrics thread_metrics_;
   std::mutex mutex_;  // Guards `sender_`.

@@ -50,7 +50,7 @@ std::vector<AccountIndex> LedgerStore::list_firm_accounts(FirmId firm_id) const 
 std::vector<ExecutionTotal> LedgerStore::list_execution_totals() const {
   std::vector<ExecutionTotal> totals;
   for (std::size_t engine_index = 0; engine_index < execution_counts_.size(); ++engine_index) {
-    const SnapshotVector<std::uint64_t>& counts = execution_counts_[engine_index];
+    const SnapshotVector<std::uint64_t>& counts = execution_counts_[engine_index].get_counts();
     for (AccountIndex index = 0; index < counts.size(); ++index) {
       if (counts[index] > 0) {
         totals.push_back({.account_id = ledgers_[index].account_id,
@@ -70,23 +70,23 @@ std::vector<ExecutionTotal> LedgerStore::list_execution_totals() const {
 
 std::size_t LedgerStore::get_state_size() const {
   std::size_t size = heads_.size() * (sizeof(ChainHead) + sizeof(AccountLedger));
-  for (const SnapshotVector<std::uint64_t>& counts : execution_counts_) {
-    size += counts.size() * sizeof(std::uint64_t);
+  for (const ExecutionCounts& counts : execution_counts_) {
+    size += counts.get_state_size();
   }
   return size;
 }
 
 void LedgerStore::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, heads_, ledgers_);
-  for (const SnapshotVector<std::uint64_t>& counts : execution_counts_) {
-    save_field(checkpoint, counts);
+  for (const ExecutionCounts& counts : execution_counts_) {
+    counts.save_state(checkpoint);
   }
 }
 
 void LedgerStore::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, heads_, ledgers_);
-  for (SnapshotVector<std::uint64_t>& counts : execution_counts_) {
-    load_field(checkpoint, counts);
+  for (ExecutionCounts& counts : execution_counts_) {
+    counts.load_state(checkpoint);
   }
   indexes_ = {};
   firm_ids_.clear();

@@ -5,6 +5,7 @@
 
 #include "core/account_index_map.h"
 #include "core/snapshot_vector.h"
+#include "sequencer/execution_counts.h"
 #include "stream/account_ledger.h"
 
 namespace kestrel {
@@ -21,16 +22,9 @@ class LedgerStore {
 
   void add_ledger(const AccountLedger& ledger);
 
-  /// Starts loading what link_event changes for a report from `engine_id`.
-  [[gnu::always_inline]] void prefetch_account(AccountId account_id, EngineId engine_id) const {
-    const AccountIndex index = indexes_.find_index(account_id);
-    if (index == kNoAccountIndex) [[unlikely]] {
-      return;
-    }
-    prefetch_object(heads_[index]);
-    if (const std::size_t engine_index = to_underlying(engine_id);
-        engine_index < execution_counts_.size() && index < execution_counts_[engine_index].size()) {
-      prefetch_line(&execution_counts_[engine_index][index]);
+  [[gnu::always_inline]] void prefetch_account(AccountId account_id) const {
+    if (const AccountIndex index = indexes_.find_index(account_id); index != kNoAccountIndex) {
+      prefetch_object(heads_[index]);
     }
   }
 
@@ -51,7 +45,7 @@ class LedgerStore {
     head.position += report.side == Side::kBuy ? value : Money{-value.units};
     head.set_link(event.sequence, event.owner);
     if (!execution_counts_.empty()) [[likely]] {
-      count_execution(index, get_engine_id(report.match_number));
+      execution_counts_.at(to_underlying(get_engine_id(report.match_number))).add_execution(index);
     }
   }
 
@@ -110,13 +104,6 @@ class LedgerStore {
     return head.get_sequence_offset() == 0 ? Sequence{}
                                            : base_sequence_ + head.get_sequence_offset();
   }
-  void count_execution(AccountIndex index, EngineId engine_id) {
-    SnapshotVector<std::uint64_t>& counts = execution_counts_.at(to_underlying(engine_id));
-    while (counts.size() <= index) [[unlikely]] {
-      counts.push_back(0);
-    }
-    ++counts[index];
-  }
   void link_control_event(AccountIndex index, StreamEvent& event);
 
   Sequence base_sequence_;
@@ -124,8 +111,8 @@ class LedgerStore {
   SnapshotVector<ChainHead> heads_;
   SnapshotVector<AccountLedger> ledgers_;  // Their `filled` and `last_sequence` are stale.
   std::vector<FirmId> firm_ids_;           // Those of `ledgers_`, which take longer to search.
-  /// By engine, then by account. A new generation has no engine state to align a cursor with.
-  std::vector<SnapshotVector<std::uint64_t>> execution_counts_;
+  /// By engine. A new generation has no engine state to align a cursor with.
+  std::vector<ExecutionCounts> execution_counts_;
 };
 
 }  // namespace kestrel

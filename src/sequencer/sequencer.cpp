@@ -196,7 +196,7 @@ void Sequencer::on_trade(const Trade& trade) {
 [[gnu::always_inline]] inline void Sequencer::add_report(const Trade& trade,
                                                          const TradeParty& party, Side side,
                                                          bool is_maker) {
-  state_.get_ledgers().prefetch_account(party.account_id, get_engine_id(trade.match_number));
+  state_.get_ledgers().prefetch_account(party.account_id);
   const bool has_chain = is_maker ? trade.has_maker_chain : trade.has_taker_chain;
   // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
   StreamEvent& event = reports_.emplace_back();

@@ -30,7 +30,8 @@ class LoadScale {
     peak_rate_ = std::max(std::min(rate, std::exchange(sample_rate_, rate)),
                           peak_rate_ * std::exp2(-to_seconds(elapsed) / to_seconds(kHalfLife)));
     peak_rate_ = std::min(peak_rate_, kMaxFactor * kBaseRate);
-    factor_ = std::max<std::uint64_t>(static_cast<std::uint64_t>(std::ceil(peak_rate_ / kBaseRate)), 1);
+    factor_ =
+        std::max<std::uint64_t>(static_cast<std::uint64_t>(std::ceil(peak_rate_ / kBaseRate)), 1);
   }
 
   [[nodiscard]] std::uint64_t scale_count(std::uint64_t count) const { return count * factor_; }

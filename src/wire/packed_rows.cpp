@@ -110,7 +110,8 @@ RowLayout RowLayout::from_rows(Bytes rows, std::size_t row_size) {
   }
   std::uint64_t mask = 0;
   for (std::size_t index = 0; index < kVectorCount; ++index) {
-    const std::uint64_t equal_mask = _mm_movemask_epi8(_mm_cmpeq_epi8(differences[index].bits, _mm_setzero_si128()));
+    const std::uint64_t equal_mask =
+        _mm_movemask_epi8(_mm_cmpeq_epi8(differences[index].bits, _mm_setzero_si128()));
     mask |= (equal_mask ^ 0xFFFF) << get_vector_offset(row_size, index);
   }
   // The size of the array gives the row count, so a packed row cannot be empty.
@@ -119,8 +120,8 @@ RowLayout RowLayout::from_rows(Bytes rows, std::size_t row_size) {
 
 void pack_rows(RowLayout layout, Bytes rows, ByteBuffer& output) {
   const std::size_t start = output.size();
-  const std::size_t end =
-      start + layout.get_frame_size() + rows.size() / layout.row_size * layout.get_packed_row_size();
+  const std::size_t end = start + layout.get_frame_size() +
+                          rows.size() / layout.row_size * layout.get_packed_row_size();
   output.resize(end + kVectorSize);
   std::byte* position = std::ranges::copy(to_bytes(layout.varying_mask), &output[start]).out;
   for (std::uint64_t bits = get_constant_mask(layout); bits != 0; bits &= bits - 1) {
@@ -150,12 +151,14 @@ void PackedRows::unpack_rows(MutableBytes output) const {
   }
   // The last rows are read from a copy with room for the overrun.
   const std::size_t packed_size = layout_.get_packed_row_size();
-  const std::size_t direct_count = (std::max(rows_.size(), kVectorSize) - kVectorSize) / packed_size;
+  const std::size_t direct_count =
+      (std::max(rows_.size(), kVectorSize) - kVectorSize) / packed_size;
   std::array<std::byte, RowLayout::kMaxRowSize + 2 * kVectorSize> last_rows{};
   std::ranges::copy(rows_.subspan(direct_count * packed_size), last_rows.begin());
   const auto shuffles = compute_shuffles(layout_);
   const std::size_t direct_size = direct_count * layout_.row_size;
-  shuffle_into_rows(layout_, shuffles, constant_row.data(), rows_.data(), output.first(direct_size));
+  shuffle_into_rows(layout_, shuffles, constant_row.data(), rows_.data(),
+                    output.first(direct_size));
   shuffle_into_rows(layout_, shuffles, constant_row.data(), last_rows.data(),
                     output.subspan(direct_size));
 }

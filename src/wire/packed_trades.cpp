@@ -13,14 +13,16 @@ std::optional<PackedRows> parse_packed_trades(Bytes messages) {
     return std::nullopt;
   }
   const auto trades = PackedRows::parse(messages.subspan(1), sizeof(Trade));
-  const bool has_only_trades = trades && (trades->get_layout().varying_mask & 1) == 0 &&
-                               get_message_type(trades->get_constant_bytes()) == MessageType::kTrade;
+  const bool has_only_trades =
+      trades && (trades->get_layout().varying_mask & 1) == 0 &&
+      get_message_type(trades->get_constant_bytes()) == MessageType::kTrade;
   return has_only_trades ? trades : std::nullopt;
 }
 
 std::size_t pack_trades(Bytes messages, std::size_t max_size, ByteBuffer& output) {
   std::size_t size = 0;
-  while (size < messages.size() && get_message_type(messages.subspan(size)) == MessageType::kTrade) {
+  while (size < messages.size() &&
+         get_message_type(messages.subspan(size)) == MessageType::kTrade) {
     size += sizeof(Trade);
   }
   if (size < RowLayout::kMinRowCount * sizeof(Trade)) {

@@ -18,7 +18,7 @@ bool unpack_events(Bytes bytes, std::vector<StreamEvent>& events) {
 
 std::optional<RangeHeader> decode_range_packet(Bytes payload, std::vector<StreamEvent>& events) {
   const auto header = consume_value<RangeHeader>(payload);
-  if (!header || header->status > RangeStatus::kLost || 
+  if (!header || header->status > RangeStatus::kLost ||
       !(header->is_packed ? unpack_events(payload, events) : decode_array(payload, events))) {
     return std::nullopt;
   }

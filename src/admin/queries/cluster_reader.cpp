@@ -136,9 +136,9 @@ ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequ
   std::size_t copy_index = service_copy_index_;
   LedgerSnapshot snapshot;
   const auto poll = make_retrying_poll([&](MonotonicTime now) {
-    endpoint_->send(
-        shards.get_service(shards.get_account_shard(account_id), copy_index++),
-        MessageKind::kSnapshotRequest, to_bytes(SnapshotRequest{now}), to_bytes(account_id));
+    endpoint_->send(shards.get_service(shards.get_account_shard(account_id), copy_index++),
+                    MessageKind::kSnapshotRequest, to_bytes(SnapshotRequest{now}),
+                    to_bytes(account_id));
   });
   const auto on_reply = [&](Datagram datagram, MonotonicTime) {
     const auto header = consume_value<SnapshotReply>(datagram.payload);
@@ -169,7 +169,8 @@ ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
   return copy;
 }
 
-ApiResult<LedgerCopy> ClusterReader::fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence) {
+ApiResult<LedgerCopy> ClusterReader::fetch_shard_ledgers(std::uint32_t shard,
+                                                         Sequence min_sequence) {
   LedgerTransfer transfer{context_, shard, min_sequence};
   std::optional<LedgerCopy> copy;
   const auto poll = [&](MonotonicTime now) { transfer.on_poll(now); };

@@ -68,7 +68,8 @@ void LedgerLoader::on_reply(const Datagram& datagram, MonotonicTime now) {
   }
   timer_.on_reply(header->request_time, now);
   preferred_copy_indexes_[shards_.get_service_shard(datagram.source)] =
-      shards_.get_copy_index(datagram.source) + (get_lag(header->sequence) > max_fresh_lag_ ? 1 : 0);
+      shards_.get_copy_index(datagram.source) +
+      (get_lag(header->sequence) > max_fresh_lag_ ? 1 : 0);
   for (const AccountLedger& ledger : reply_ledgers_) {
     on_snapshot(ledger, header->sequence);
   }
@@ -111,8 +112,8 @@ void LedgerLoader::send_requests(MonotonicTime now, std::size_t max_count) {
       },
       max_count);
   for (const auto& [service, account_ids] : batches) {
-    send_array(transport_, service, MessageKind::kSnapshotRequest,
-               SnapshotRequest{now}, account_ids, kMaxSnapshotCount);
+    send_array(transport_, service, MessageKind::kSnapshotRequest, SnapshotRequest{now},
+               account_ids, kMaxSnapshotCount);
   }
 }
 

@@ -48,7 +48,7 @@ class LedgerLoader {
     ChainWalker::WalkId walk_id;
     /// Consecutive in the chain, newest first. They survive a failed walk and a newer snapshot.
     std::deque<StreamEvent> events;
-    std::vector<Sequence> chain_heads;         // Of the runs that were dropped from `events`.
+    std::vector<Sequence> chain_heads;      // Of the runs that were dropped from `events`.
     std::optional<std::size_t> copy_index;  // Of the service of the last attempt.
   };
 

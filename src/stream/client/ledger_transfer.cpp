@@ -14,7 +14,8 @@ constexpr std::size_t kWindowSize = 32;
 
 }  // namespace
 
-LedgerTransfer::LedgerTransfer(const NodeContext& context, std::uint32_t shard, Sequence min_sequence)
+LedgerTransfer::LedgerTransfer(const NodeContext& context, std::uint32_t shard,
+                               Sequence min_sequence)
     : transport_{context.transport},
       min_sequence_{min_sequence},
       page_size_(std::min(kMaxSnapshotCount,

@@ -21,7 +21,8 @@ struct LedgerCopy {
   std::vector<AccountLedger> ledgers;
 };
 
-/// Pages once through the ledgers of one shard, whose account services keep applying events meanwhile.
+/// Pages once through the ledgers of one shard, whose account services keep applying events
+/// meanwhile.
 class LedgerTransfer {
  public:
   /// Asks each service of `shard` in turn, except `context.node_id`. One that is behind

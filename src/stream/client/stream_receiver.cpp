@@ -42,7 +42,8 @@ NodeId select_push_source(const NodeContext& context) {
 }  // namespace
 
 StreamReceiver::StreamReceiver(const NodeContext& context, RangeFetcher::EventHandler handler)
-    : fetcher_{context, get_base_sequence(context.genesis), std::move(handler), select_accounts(context)},
+    : fetcher_{context, get_base_sequence(context.genesis), std::move(handler),
+               select_accounts(context)},
       transport_{context.transport},
       config_{context.config.stream},
       is_gateway_{context.node_id.role == Role::kGateway},

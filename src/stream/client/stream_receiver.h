@@ -95,7 +95,7 @@ class StreamReceiver {
   Transport& transport_;
   const StreamConfig& config_;
   bool is_gateway_;
-  bool is_pushed_;  // A backup sends the events, and the leader only announces them.
+  bool is_pushed_;    // A backup sends the events, and the leader only announces them.
   bool is_filtered_;  // Live packets can omit sequences.
   SequenceRange generation_range_;
   std::vector<StreamEvent> events_;

@@ -22,9 +22,11 @@ void AccountIndexBuilder::add_events(EventSpan events) {
   reserve_slots(entries_.size() + events.size());
   for (std::size_t index = 0; index < events.size() + kPrefetchBatchSize; ++index) {
     if (index < events.size()) {
+      prefetch_line(events.data() + index + kPrefetchBatchSize);  // Another core has written it.
       prefetch_line(&slots_[get_home_index(events[index].account_id)]);
     }
-    if (index >= kPrefetchBatchSize && events[index - kPrefetchBatchSize].account_id != kNoAccount) {
+    if (index >= kPrefetchBatchSize &&
+        events[index - kPrefetchBatchSize].account_id != kNoAccount) {
       add_event(events[index - kPrefetchBatchSize]);
     }
   }
@@ -53,8 +55,10 @@ std::vector<IndexEntry> AccountIndexBuilder::list_entries() const {
   entries.reserve(entries_.size() + range_.get_count() / kEventsPerIndexEntry);
   for (std::size_t index = 0; index < account_ids.size(); ++index) {
     if (index + 2 * kPrefetchBatchSize < account_ids.size()) {
-      prefetch_line(&slots_[get_home_index(AccountId{account_ids[index + 2 * kPrefetchBatchSize]})]);
-      const Slot& slot = slots_[find_slot_index(AccountId{account_ids[index + kPrefetchBatchSize]})];
+      prefetch_line(
+          &slots_[get_home_index(AccountId{account_ids[index + 2 * kPrefetchBatchSize]})]);
+      const Slot& slot =
+          slots_[find_slot_index(AccountId{account_ids[index + kPrefetchBatchSize]})];
       prefetch_object(entries_[slot.entry_index]);
     }
     append_entries(AccountId{account_ids[index]}, entries);
@@ -98,14 +102,16 @@ void AccountIndexBuilder::reserve_slots(std::size_t account_count) {
   if (slot.event_count == 0) {
     slot.account_id = event.account_id;
     slot.entry_index = entries_.size();
-    entries_.push_back({.account_id = event.account_id, .previous_sequence = event.previous_sequence});
+    entries_.push_back(
+        {.account_id = event.account_id, .previous_sequence = event.previous_sequence});
   } else if (slot.event_count % kEventsPerIndexEntry == 0) [[unlikely]] {
     earlier_entries_[event.account_id].push_back(get_last_entry(slot));
   }
   if (event.type == EventType::kTradeReport) [[likely]] {
     add_fill(slot.filled, event.get_body<TradeReport>());
   } else {
-    const AccountChange change = combine_changes(get_last_entry(slot).change, compute_change(event));
+    const AccountChange change =
+        combine_changes(get_last_entry(slot).change, compute_change(event));
     entries_[slot.entry_index].change = change;
     slot.filled = change.filled;
   }

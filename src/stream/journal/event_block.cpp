@@ -1,7 +1,6 @@
 #include "stream/journal/event_block.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "storage/crc32c.h"
@@ -24,15 +23,14 @@ std::uint32_t compute_block_checksum(Bytes block) {
 }  // namespace
 
 void append_block(EventSpan events, ByteBuffer& output) {
-  std::array<StreamEvent, kBlockEventCount> rows;
-  std::ranges::transform(events, rows.begin(), [](StreamEvent event) {
-    event.previous_sequence = reflect_sequence(event.sequence, event.previous_sequence);
-    event.sequence = {};
-    return event;
-  });
+  std::vector<StreamEvent> rows{events.begin(), events.end()};
+  for (StreamEvent& row : rows) {
+    row.previous_sequence = reflect_sequence(row.sequence, row.previous_sequence);
+    row.sequence = {};
+  }
   const std::size_t offset = output.size();
   output.resize(offset + sizeof(BlockHeader));
-  encode_events(EventSpan{rows}.first(events.size()), output);
+  encode_events(rows, output);
   const MutableBytes block = MutableBytes{output}.subspan(offset);
   const BlockHeader header{0, static_cast<std::uint16_t>(events.size()),
                            static_cast<std::uint16_t>(block.size() - sizeof(BlockHeader)),

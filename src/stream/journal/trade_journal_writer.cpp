@@ -81,8 +81,7 @@ Result<> TradeJournalWriter::close_file() {
   if (file_->blocks.empty()) {
     KESTREL_RETURN_IF_ERROR(disk_.unlink_file(open_name));
   } else {
-    append_file_trailer(file_->blocks, index_, file_->size + file_->output.size(),
-                        file_->output);
+    append_file_trailer(file_->blocks, index_, file_->size + file_->output.size(), file_->output);
     KESTREL_RETURN_IF_ERROR(write_output());
     KESTREL_RETURN_IF_ERROR(file_->handle->resize(file_->size));
     KESTREL_RETURN_IF_ERROR(file_->handle->sync());
@@ -208,13 +207,13 @@ void TradeJournalWriter::end_block() {
 }
 
 void TradeJournalWriter::write_block(EventSpan events) {
+  index_.add_events(events);  // First, so that the misses of the events overlap those of the index.
   const std::size_t output_size = file_->output.size();
   append_block(events, file_->output);
   file_->blocks.push_back({events.front().sequence,
                            static_cast<std::uint32_t>(file_->size + output_size),
                            static_cast<std::uint16_t>(file_->output.size() - output_size),
                            static_cast<std::uint16_t>(events.size())});
-  index_.add_events(events);
 }
 
 Result<> TradeJournalWriter::write_output() {

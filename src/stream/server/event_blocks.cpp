@@ -80,10 +80,9 @@ EventBlocks::Block EventBlocks::take_block() {
 /// The first touch of a huge page can take milliseconds. A disk thread also has its own heap, which
 /// leaves the event loop's reserved one to the ledgers.
 void EventBlocks::prepare_blocks() {
-  const std::size_t target_count =
-      block_event_count_ < kMaxBlockEventCount
-          ? 0
-          : std::min(2 * blocks_.size() + 1, kMaxPreparedBlockCount);
+  const std::size_t target_count = block_event_count_ < kMaxBlockEventCount
+                                       ? 0
+                                       : std::min(2 * blocks_.size() + 1, kMaxPreparedBlockCount);
   while (spare_blocks_.size() < target_count) {
     const auto block = std::make_shared<Block>();
     const auto prepare_block = [block, count = block_event_count_] {

@@ -320,7 +320,8 @@ std::optional<GatewayId> ReplayServer::get_partition(NodeId destination) const {
 void ReplayServer::send_range(NodeId destination, MessageKind kind, RangeHeader header,
                               EventSpan events) {
   header.last_sequence = store_.get_last_sequence();
-  kestrel::send_range(context_, destination, kind, header, events, packet_);
+  kestrel::send_range({context_.transport, context_.config.get_max_payload_size(), packet_},
+                      destination, kind, header, events);
 }
 
 }  // namespace kestrel

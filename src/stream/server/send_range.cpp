@@ -5,10 +5,10 @@
 
 namespace kestrel {
 
-void send_range(const NodeContext& context, NodeId destination, MessageKind kind,
-                RangeHeader header, EventSpan events, ByteBuffer& buffer) {
+void send_range(RangeOutput output, NodeId destination, MessageKind kind, RangeHeader header,
+                EventSpan events) {
   const Sequence last = header.range.last;
-  const std::size_t max_size = context.config.get_max_payload_size() - sizeof(header);
+  const std::size_t max_size = output.max_payload_size - sizeof(header);
   const bool is_packed = events.size() >= RowLayout::kMinRowCount;
   const RowLayout layout =
       is_packed ? RowLayout::from_rows(std::as_bytes(events), sizeof(StreamEvent)) : RowLayout{};
@@ -18,12 +18,12 @@ void send_range(const NodeContext& context, NodeId destination, MessageKind kind
     const EventSpan part = consume_prefix(events, capacity);
     Bytes body = std::as_bytes(part);
     if (is_packed) {
-      buffer.clear();
-      pack_rows(layout, body, buffer);
-      body = buffer;
+      output.buffer.clear();
+      pack_rows(layout, body, output.buffer);
+      body = output.buffer;
     }
     header.range.last = events.empty() ? last : part.back().sequence;
-    context.transport.send(destination, kind, to_bytes(header), body);
+    output.transport.send(destination, kind, to_bytes(header), body);
     header.range.after = header.range.last;
   } while (!events.empty());
 }

@@ -1,14 +1,20 @@
 #pragma once
 
-#include "core/node_context.h"
+#include "core/node.h"
 #include "stream/event_ring.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
 
+struct RangeOutput {
+  Transport& transport;
+  std::size_t max_payload_size = 0;
+  ByteBuffer& buffer;  // Scratch space.
+};
+
 /// Sends at least one datagram. Each states the part of `header.range` that it covers, so each is
-/// usable alone. `buffer` is scratch space.
-void send_range(const NodeContext& context, NodeId destination, MessageKind kind,
-                RangeHeader header, EventSpan events, ByteBuffer& buffer);
+/// usable alone.
+void send_range(RangeOutput output, NodeId destination, MessageKind kind, RangeHeader header,
+                EventSpan events);
 
 }  // namespace kestrel

@@ -4,15 +4,11 @@
 #include <utility>
 
 #include "stream/send_array.h"
-#include "stream/server/event_selection.h"
-#include "stream/server/send_range.h"
 #include "wire/mold.h"
 
 namespace kestrel {
 namespace {
 
-// At a small MTU, the datagrams of a burst leave in one system call.
-constexpr std::size_t kPartitionBurstEventCount = 512;
 // A poll sends the events that are new, and this many of a backlog.
 constexpr std::size_t kMaxBacklogCountPerPoll = 4096;
 // Current subscribers get nothing new while a new leader repeats events, so one that is further
@@ -32,14 +28,24 @@ StreamPublisher::StreamPublisher(const NodeContext& context, const TradeStore& s
       subscribers_{subscribers},
       is_partitioned_{context.config.stream.fanout == StreamFanout::kPartitioned},
       mold_capacity_{get_mold_capacity(context_.config.get_max_payload_size())},
-      partition_capacity_{compute_burst_event_count(context.config, kPartitionBurstEventCount)},
-      partitions_(kMaxGatewayCount),
+      burst_event_count_{compute_live_burst_count(context.config)},
       pushed_sequences_(is_partitioned_ ? context.config.account_service_count : 0, kMaxSequence),
       shards_{context.config},
       packet_count_{context.metrics.add_counter("stream_published_packets_total",
                                                 "Live stream packets or bursts, with heartbeats")},
       lag_gauge_{context.metrics.add_gauge("stream_unpublished_events",
-                                           "Events that the leader has applied but not sent")} {}
+                                           "Events that the leader has applied but not sent")} {
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    lanes_[index] = std::make_shared<StreamLane>(context.config, index);
+  }
+}
+
+void StreamPublisher::run_in_lane(std::size_t lane_index, auto task) {
+  context_.transport.run_send_task(
+      lane_index, [lane = lanes_[lane_index], task = std::move(task)](Transport& transport) {
+        task(*lane, transport);
+      });
+}
 
 void StreamPublisher::on_status_request(NodeId source, const StatusRequest& request) {
   const SequenceRange recent_range = store_.get_recent_range();
@@ -48,7 +54,9 @@ void StreamPublisher::on_status_request(NodeId source, const StatusRequest& requ
     sent_sequence_ = std::min(sent_sequence_, request.known_sequence);
   }
   if (source.role == Role::kGateway) {
-    add_gateway(GatewayId{source.index});
+    const GatewayId gateway_id{source.index};
+    run_in_lane(StreamLane::get_lane_index(gateway_id),
+                [=](StreamLane& lane, Transport&) { lane.add_gateway(gateway_id); });
   } else if (source.index < pushed_sequences_.size()) {
     Sequence& pushed_sequence = pushed_sequences_[source.index];
     const Sequence sent_sequence = pushed_sequence == kMaxSequence ? Sequence{} : pushed_sequence;
@@ -56,8 +64,7 @@ void StreamPublisher::on_status_request(NodeId source, const StatusRequest& requ
         request.needs_push ? std::max(sent_sequence, request.known_sequence) : kMaxSequence;
     // This follows the pushes, so it exposes the loss of the last one.
     if (request.needs_push && request.known_sequence < sent_sequence) {
-      send_range(context_, source, MessageKind::kStream, {.range = {sent_sequence, sent_sequence}},
-                 {}, packet_);
+      push_range(source, {sent_sequence, sent_sequence}, {});
     }
   }
 }
@@ -74,7 +81,8 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader, std::uint64_t v
   }
   // In one view nobody else publishes, so a leader that a stall left unconfirmed continues.
   if (std::exchange(is_leader_, is_leader) != is_leader && is_leader &&
-      (std::exchange(view_, view) != view || sent_sequence_ + store_.scale_count(kMaxResumedEventCount) < last)) {
+      (std::exchange(view_, view) != view ||
+       sent_sequence_ + store_.scale_count(kMaxResumedEventCount) < last)) {
     ask_subscribers(now);
   }
   if (!is_leader ||
@@ -83,17 +91,18 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader, std::uint64_t v
   }
   const Sequence memory_start = store_.get_recent_range().after;
   if (!awaited_subscribers_.empty()) [[unlikely]] {
-    const std::uint64_t count = last - std::min(last, inherited_sequence_) + store_.scale_count(kMaxUnpublishedCount);
+    const std::uint64_t count =
+        last - std::min(last, inherited_sequence_) + store_.scale_count(kMaxUnpublishedCount);
     sent_sequence_ = std::min(
-        sent_sequence_, last - std::min({count, store_.scale_count(kMaxRepeatedEventCount), last - memory_start}));
+        sent_sequence_,
+        last - std::min({count, store_.scale_count(kMaxRepeatedEventCount), last - memory_start}));
   }
   if (answer_deadline_ || sent_sequence_ < memory_start) [[unlikely]] {
     restart_stream(std::max(sent_sequence_, memory_start));
   }
   const Sequence step_end = std::min(last, sent_sequence_ + max_count);
   if (is_partitioned_) {
-    route_events(step_end);
-    flush_partitions(now);
+    publish_partitions(step_end, now);
   } else {
     publish_whole_stream(step_end, now);
   }
@@ -133,8 +142,8 @@ void StreamPublisher::restart_stream(Sequence after) {
   awaited_subscribers_.clear();
   sent_sequence_ = after;
   heartbeat_time_ = {};
-  for (Partition& partition : partitions_) {
-    partition = {.is_active = partition.is_active, .sent_sequence = after};
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    run_in_lane(index, [=](StreamLane& lane, Transport&) { lane.restart_partitions(after); });
   }
 }
 
@@ -171,12 +180,10 @@ void StreamPublisher::push_to_services(std::size_t max_count) {
     }
     pushed_sequence = pushed_sequence < recent_range.after ? recent_range.last : pushed_sequence;
     const EventSpan events = find_events({pushed_sequence, pushed_sequence + max_count});
-    if (events.size() >= partition_capacity_ ||
+    if (events.size() >= burst_event_count_ ||
         context_.transport.is_link_ready(service, Urgency::kBackground)) {
       const SequenceRange range{pushed_sequence, pushed_sequence + events.size()};
-      const EventFilter filter{.accounts = shards_.get_filter(service)};
-      send_range(context_, service, MessageKind::kStream, {.range = range},
-                 filter_events(events, filter, shard_events_), packet_);
+      push_range(service, range, events);
       pushed_sequence = range.last;
     }
     has_deferred_work_ = has_deferred_work_ || pushed_sequence < recent_range.last;
@@ -202,86 +209,40 @@ void StreamPublisher::send_mold_packet(Sequence after, EventSpan events, Monoton
   packet_count_.add();
 }
 
-/// Owning an account that has an event also includes a gateway in the partitioned fan-out.
-void StreamPublisher::add_gateway(GatewayId gateway_id) {
-  const std::size_t index = to_underlying(gateway_id);
-  if (index < partitions_.size() && !partitions_[index].is_active) {
-    partitions_[index].is_active = true;
-    active_gateway_ids_.push_back(gateway_id);
-  }
+void StreamPublisher::push_range(NodeId service, SequenceRange range, EventSpan events) {
+  const AccountFilter accounts = shards_.get_filter(service);
+  const auto owner = events.empty() ? nullptr : store_.share_recent_events(range.last);
+  run_in_lane(accounts.remainder % kSendLaneCount,
+              [service, accounts, range, events, owner](StreamLane& lane, Transport& transport) {
+                lane.push_events(transport, service, accounts, range, events);
+              });
 }
 
-void StreamPublisher::route_events(Sequence last) {
+void StreamPublisher::publish_partitions(Sequence last, MonotonicTime now) {
+  const bool has_new_events = sent_sequence_ < last;
   while (sent_sequence_ < last) {
     const EventSpan events = find_events({sent_sequence_, last});
-    for (const StreamEvent& event : events) {
-      route_event(event);
-    }
-    sent_sequence_ = events.back().sequence;
-  }
-}
-
-/// Queues `event` for each gateway for which is_in_partition holds.
-[[gnu::always_inline]] inline void StreamPublisher::route_event(const StreamEvent& event) {
-  if (is_reference_event(event)) [[unlikely]] {
-    route_reference_event(event);
-    return;
-  }
-  queue_event(event.owner, event);
-  if (const GatewayId previous_owner = get_previous_owner(event); previous_owner != event.owner) {
-    queue_event(previous_owner, event);
-  }
-}
-
-void StreamPublisher::route_reference_event(const StreamEvent& event) {
-  for (const GatewayId gateway_id : active_gateway_ids_) {
-    queue_event(gateway_id, event);
-  }
-  for (Partition& partition : partitions_) {
-    if (!partition.is_active) {
-      partition.sent_sequence = event.sequence;  // Its first packet must not cover this event.
+    sent_sequence_ = sent_sequence_ + events.size();
+    for (std::size_t index = 0; index < lanes_.size(); ++index) {
+      run_in_lane(index, [events, owner = store_.share_recent_events(sent_sequence_)](
+                             StreamLane& lane, Transport& transport) {
+        lane.route_events(transport, events);
+      });
     }
   }
-}
-
-[[gnu::always_inline]] inline void StreamPublisher::queue_event(GatewayId gateway_id,
-                                                                const StreamEvent& event) {
-  if (to_underlying(gateway_id) >= kMaxGatewayCount) {
-    return;
-  }
-  std::vector<StreamEvent>& events = partitions_[to_underlying(gateway_id)].events;
-  if (events.empty()) [[unlikely]] {
-    add_gateway(gateway_id);
-  }
-  events.push_back(event);
-  // The hardware prefetcher cannot follow a hundred interleaved buffers.
-  __builtin_prefetch(events.data() + std::min(events.size() + 2, events.capacity()), 1);
-  if (events.size() == partition_capacity_) {
-    send_partition(gateway_id, event.sequence);
-  }
-}
-
-void StreamPublisher::flush_partitions(MonotonicTime now) {
-  const bool is_heartbeat_due = now >= heartbeat_time_;
-  for (const GatewayId gateway_id : active_gateway_ids_) {
-    const Partition& partition = partitions_[to_underlying(gateway_id)];
-    if (is_heartbeat_due ||
-        (!partition.events.empty() &&
-         context_.transport.is_link_ready(make_gateway_node(gateway_id), Urgency::kResponse))) {
-      send_partition(gateway_id, sent_sequence_);
+  const bool is_heartbeat = now >= heartbeat_time_;
+  std::uint64_t lane_packet_count = 0;
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    if (has_new_events || is_heartbeat || lanes_[index]->needs_flush()) {
+      run_in_lane(index, [number = lanes_[index]->request_flush(), last = sent_sequence_,
+                          is_heartbeat](StreamLane& lane, Transport& transport) {
+        lane.flush_partitions(transport, number, last, is_heartbeat);
+      });
     }
-    has_deferred_work_ = has_deferred_work_ || !partition.events.empty();
+    has_deferred_work_ = has_deferred_work_ || lanes_[index]->needs_flush();
+    lane_packet_count += lanes_[index]->get_packet_count();
   }
-}
-
-void StreamPublisher::send_partition(GatewayId gateway_id, Sequence last) {
-  Partition& partition = partitions_[to_underlying(gateway_id)];
-  const RangeHeader header{.range = {partition.sent_sequence, last}, .last_sequence = last};
-  send_range(context_, make_gateway_node(gateway_id), MessageKind::kStream, header,
-             partition.events, packet_);
-  partition.events.clear();
-  partition.sent_sequence = last;
-  packet_count_.add();
+  packet_count_.add(lane_packet_count - std::exchange(lane_packet_count_, lane_packet_count));
 }
 
 }  // namespace kestrel

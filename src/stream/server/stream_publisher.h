@@ -1,9 +1,12 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "stream/server/stream_lane.h"
 #include "stream/server/subscriber_table.h"
 #include "stream/server/trade_store.h"
 
@@ -33,12 +36,6 @@ class StreamPublisher {
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
  private:
-  struct Partition {
-    bool is_active = false;
-    Sequence sent_sequence{};
-    std::vector<StreamEvent> events;  // Not sent yet.
-  };
-
   void ask_subscribers(MonotonicTime now);
   void restart_stream(Sequence after);
   [[nodiscard]] EventSpan find_events(SequenceRange range) const;
@@ -46,20 +43,17 @@ class StreamPublisher {
   void push_to_services(std::size_t max_count);
   void send_heartbeat(MonotonicTime now);
   void send_mold_packet(Sequence after, EventSpan events, MonotonicTime now);
-  void add_gateway(GatewayId gateway_id);
-  void route_events(Sequence last);
-  void route_event(const StreamEvent& event);
-  void route_reference_event(const StreamEvent& event);
-  void queue_event(GatewayId gateway_id, const StreamEvent& event);
-  void flush_partitions(MonotonicTime now);
-  void send_partition(GatewayId gateway_id, Sequence last);
+  void push_range(NodeId service, SequenceRange range, EventSpan events);
+  void publish_partitions(Sequence last, MonotonicTime now);
+  /// Calls `task(lane, transport)` in that lane.
+  void run_in_lane(std::size_t lane_index, auto task);
 
   NodeContext context_;
   const TradeStore& store_;
   const SubscriberTable& subscribers_;
   bool is_partitioned_;
   std::size_t mold_capacity_;
-  std::size_t partition_capacity_;
+  std::size_t burst_event_count_;
   bool is_leader_ = false;
   std::optional<std::uint64_t> view_;  // In which it has started publishing.
   Sequence inherited_sequence_{};      // The stream's end before this replica led.
@@ -71,11 +65,10 @@ class StreamPublisher {
   Sequence sent_sequence_{};  // With partitions, sent or queued.
   MonotonicTime heartbeat_time_;
   ByteBuffer packet_;
-  std::vector<Partition> partitions_;  // By gateway.
-  std::vector<GatewayId> active_gateway_ids_;
+  std::array<std::shared_ptr<StreamLane>, kSendLaneCount> lanes_;
+  std::uint64_t lane_packet_count_ = 0;     // That `packet_count_` includes.
   std::vector<Sequence> pushed_sequences_;  // By account service; kMaxSequence without a push.
   AccountShards shards_;
-  std::vector<StreamEvent> shard_events_;
   Metric& packet_count_;
   Metric& lag_gauge_;
 };

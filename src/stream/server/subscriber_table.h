@@ -24,8 +24,7 @@ class SubscriberTable {
     Duration arrival_time{};
   };
 
-  explicit SubscriberTable(const ClusterConfig& config)
-      : shards_{config} {}
+  explicit SubscriberTable(const ClusterConfig& config) : shards_{config} {}
 
   void add_request(NodeId source, const StatusRequest& request) {
     subscribers_[source] = {request, timer_.get_elapsed()};

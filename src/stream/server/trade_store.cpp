@@ -10,7 +10,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kMaxBatchSize = 2048;
+constexpr std::size_t kMaxBatchSize = 8192;
 constexpr std::size_t kMaxPendingBatchCount = 32;
 // The replicated log can rebuild unwritten events, so these intervals cost no durability.
 constexpr Duration kWriteInterval = 4ms;
@@ -203,7 +203,7 @@ void TradeStore::write_recent_events(std::size_t max_task_count) {
     }
     // A task that ends with a batch has no incomplete block to write.
     const std::size_t count = batch_size_ - (to_underlying(first) - 1) % batch_size_;
-    builder_.append_events(consume_prefix(events, count), recent_events_.share_block(first));
+    builder_.append_events(consume_prefix(events, count), share_recent_events(first));
   }
 }
 

@@ -16,8 +16,8 @@ namespace kestrel {
 class TradeStore {
  public:
   /// Memory holds this many times a gateway's retention: 3.2 s at the opening rate by default. A
-  /// login with a stale snapshot, or a subscriber after a pause, then reads no file. LoadScale raises
-  /// it, to at least 1.28 s at any rate.
+  /// login with a stale snapshot, or a subscriber after a pause, then reads no file. LoadScale
+  /// raises it, to at least 1.28 s at any rate.
   static constexpr std::size_t kRetentionMultiple = 16;
   /// While the disk stalls, memory holds this many times as much in addition: 25 s in all.
   static constexpr std::size_t kHeldMultiple = 7;
@@ -94,6 +94,10 @@ class TradeStore {
   /// Returns the events in memory from `first`, valid until the next append. It can be a prefix.
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
     return recent_events_.find_events(first);
+  }
+  /// See EventBlocks::share_block.
+  [[nodiscard]] std::shared_ptr<const void> share_recent_events(Sequence first) const {
+    return recent_events_.share_block(first);
   }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   /// Returns the sequences in memory.
