@@ -137,6 +137,29 @@ TEST_P(NetworkTransportTest, DropsAndCountsWhenReceiverIsFull) {
             0);
 }
 
+TEST(BackgroundSenderTest, RunsALanesTasksInOrderOnAnotherThreadAndDestroysThem) {
+  TestNetwork network;
+  network.deployment.cluster.stream.fanout = StreamFanout::kPartitioned;
+  auto sequencer = network.open_node(kSequencer);
+  const auto gateway = network.open_node(kGateway);
+  const auto thread_id = std::make_shared<std::thread::id>();
+  for (std::size_t lane_index = 0; lane_index < kSendLaneCount; ++lane_index) {
+    std::vector<std::string> texts;
+    for (int index = 0; index < 150; ++index) {  // More than may be queued.
+      texts.push_back(std::to_string(index));
+      sequencer->run_send_task(lane_index, [thread_id, text = texts.back()](Transport& transport) {
+        *thread_id = std::this_thread::get_id();
+        send_text(transport, kGateway, text, MessageKind::kStream);
+      });
+    }
+    sequencer->flush();
+    ASSERT_EQ(receive_texts(*gateway, texts.size()), texts);
+  }
+  EXPECT_LT(thread_id.use_count(), 150);
+  sequencer.reset();
+  EXPECT_NE(*thread_id, std::this_thread::get_id());
+}
+
 TEST(BackgroundSenderTest, DeliversBeyondItsQueueInOrderAndRepliesToTool) {
   TestNetwork network;
   network.deployment.cluster.stream.fanout = StreamFanout::kPartitioned;

@@ -160,6 +160,29 @@ TEST_P(PublisherTest, AccountServicesNeedNoRequestsAndSurviveTheLossOfABackup) {
   expect_exact_ledgers();
 }
 
+TEST_P(PublisherTest, AccountServiceFetchesALostPushButNotALateOne) {
+  const NodeId service = make_account_service_node(0);
+  const std::uint64_t request_count = count_repair_requests(service);
+  get_extra_delay_ = [&](const Packet& packet) {
+    return packet.destination == service && packet.source != make_sequencer_node(0) ? 60ms : 0ms;
+  };
+  for (int round = 0; round < 500; ++round) {
+    commit_trades(kAccount, 10);
+    run_for(1ms);
+  }
+  ASSERT_TRUE(run_until_current());
+  EXPECT_EQ(count_repair_requests(service), request_count);
+
+  get_extra_delay_ = {};
+  run_for(100ms);
+  drop_packets(MessageKind::kStream, service);
+  commit_trades(kAccount, 1);
+  run_for(1ms);
+  should_drop_ = {};
+  EXPECT_TRUE(run_until_current(config_.stream.silence_timeout / 3 + 5ms));
+  expect_exact_ledgers();
+}
+
 TEST_P(PublisherTest, GatewayAppliesALargeBurstInStepsWithoutAGap) {
   StreamSubscriber& subscriber = gateways_[0]->subscriber;
   const Sequence after = get_last_sequence();
