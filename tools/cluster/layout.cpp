@@ -10,6 +10,7 @@
 #include "cluster/host_addresses.h"
 #include "config/settings.h"
 #include "config/validation.h"
+#include "stream/account_shards.h"
 
 namespace kestrel {
 namespace {
@@ -45,7 +46,13 @@ void add_nodes(Deployment& deployment, const Profile& profile) {
   add_groups(Role::kGateway, profile.gateway_count);
   add_groups(Role::kEngine, profile.engine_count);
   add_groups(Role::kSequencer, 1);
-  add_groups(Role::kAccountService, profile.account_service_count);
+  // A shard's services are adjacent, so that they get different hosts.
+  const AccountShards shards{{.account_service_count = profile.account_service_count}};
+  for (std::uint32_t shard = 0; shard < shards.get_count(); ++shard) {
+    for (std::size_t index = 0; index < shards.count_copies(shard); ++index) {
+      deployment.nodes.push_back({.id = shards.get_service(shard, index)});
+    }
+  }
   add_groups(Role::kAdmin, profile.admin_count);
 }
 

@@ -10,6 +10,7 @@
 #include "admin/audit/audit_mirror.h"
 #include "cluster/storage_routes.h"
 #include "io/http_client.h"
+#include "stream/account_shards.h"
 
 namespace kestrel {
 namespace {
@@ -49,12 +50,16 @@ NodeStatus fetch_status(const Deployment& deployment, NodeId node_id) {
       .value_or(NodeStatus{.node_id = node_id, .state = "unreachable"});
 }
 
-/// Returns the other replicas of the node's group, or else the other nodes of its role.
+/// Returns the other replicas of the node's group, the other services of its shard, or else the
+/// other nodes of its role.
 std::vector<NodeConfig> list_peers(const Deployment& deployment, NodeId node_id) {
   std::vector<NodeConfig> peers = deployment.nodes;
+  const AccountShards shards{deployment.cluster};
   std::erase_if(peers, [&](const NodeConfig& peer) {
     return peer.id == node_id || peer.id.role != node_id.role ||
-           (is_replicated(node_id.role) && peer.id.index != node_id.index);
+           (is_replicated(node_id.role) && peer.id.index != node_id.index) ||
+           (node_id.role == Role::kAccountService &&
+            shards.get_service_shard(peer.id) != shards.get_service_shard(node_id));
   });
   return peers;
 }
