@@ -28,19 +28,18 @@ EventBlocks::EventBlocks(Disk& disk, std::size_t block_event_count, Sequence aft
       block_event_count_{block_event_count},
       block_shift_{std::countr_zero(block_event_count)},
       range_{after, after} {
-  prepare_blocks();
+  add_block();
 }
 
 void EventBlocks::append_events(EventSpan events) {
   while (!events.empty()) {
     const Sequence first = range_.last + 1;
-    if (get_block_index(first) == blocks_.size()) [[unlikely]] {
-      blocks_.push_back(take_block());
-      prepare_blocks();
-    }
     const EventSpan part = consume_prefix(events, block_event_count_ - get_event_index(first));
     std::ranges::copy(part, blocks_.back().get() + get_event_index(first));
     range_.last = range_.last + part.size();
+    if (get_event_index(range_.last + 1) == 0) [[unlikely]] {
+      add_block();
+    }
   }
 }
 
@@ -57,6 +56,7 @@ void EventBlocks::restart_after(Sequence after) {
     release_first_block();
   }
   range_ = {after, after};
+  add_block();
 }
 
 EventSpan EventBlocks::find_events(Sequence first) const {
@@ -68,13 +68,14 @@ EventSpan EventBlocks::find_events(Sequence first) const {
           std::min(block_event_count_ - index, range_.last - first + 1)};
 }
 
-EventBlocks::Block EventBlocks::take_block() {
-  if (!has_spare_block()) {
-    return allocate_block(block_event_count_);
+void EventBlocks::add_block() {
+  if (has_spare_block()) {
+    blocks_.push_back(std::move(*spare_blocks_.front().block));
+    spare_blocks_.pop_front();
+  } else {
+    blocks_.push_back(allocate_block(block_event_count_));
   }
-  Block block = std::move(*spare_blocks_.front().block);
-  spare_blocks_.pop_front();
-  return block;
+  prepare_blocks();
 }
 
 /// The first touch of a huge page can take milliseconds. A disk thread also has its own heap, which
@@ -82,7 +83,7 @@ EventBlocks::Block EventBlocks::take_block() {
 void EventBlocks::prepare_blocks() {
   const std::size_t target_count = block_event_count_ < kMaxBlockEventCount
                                        ? 0
-                                       : std::min(2 * blocks_.size() + 1, kMaxPreparedBlockCount);
+                                       : std::min(2 * blocks_.size() - 1, kMaxPreparedBlockCount);
   while (spare_blocks_.size() < target_count) {
     const auto block = std::make_shared<Block>();
     const auto prepare_block = [block, count = block_event_count_] {

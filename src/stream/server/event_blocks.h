@@ -53,7 +53,7 @@ class EventBlocks {
   [[nodiscard]] std::size_t get_event_index(Sequence sequence) const {
     return (to_underlying(sequence) - 1) & (block_event_count_ - 1);
   }
-  [[nodiscard]] Block take_block();
+  void add_block();
   void prepare_blocks();
   void release_first_block();
 
@@ -61,7 +61,7 @@ class EventBlocks {
   std::size_t block_event_count_;
   int block_shift_;
   SequenceRange range_;
-  std::deque<Block> blocks_;  // From the block of `range_.after` + 1.
+  std::deque<Block> blocks_;  // From that of `range_.after` + 1, to that of `range_.last` + 1.
   std::deque<SpareBlock> spare_blocks_;
 };
 
