@@ -55,8 +55,10 @@ void StreamPublisher::on_status_request(NodeId source, const StatusRequest& requ
   }
   if (source.role == Role::kGateway) {
     const GatewayId gateway_id{source.index};
-    run_in_lane(StreamLane::get_lane_index(gateway_id),
-                [=](StreamLane& lane, Transport&) { lane.add_gateway(gateway_id); });
+    if (is_partitioned_ && added_gateway_ids_.insert(gateway_id).second) {
+      run_in_lane(StreamLane::get_lane_index(gateway_id),
+                  [=](StreamLane& lane, Transport&) { lane.add_gateway(gateway_id); });
+    }
   } else if (source.index < pushed_sequences_.size()) {
     Sequence& pushed_sequence = pushed_sequences_[source.index];
     const Sequence sent_sequence = pushed_sequence == kMaxSequence ? Sequence{} : pushed_sequence;

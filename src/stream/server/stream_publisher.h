@@ -66,6 +66,7 @@ class StreamPublisher {
   MonotonicTime heartbeat_time_;
   ByteBuffer packet_;
   std::array<std::shared_ptr<StreamLane>, kSendLaneCount> lanes_;
+  std::set<GatewayId> added_gateway_ids_;
   std::uint64_t lane_packet_count_ = 0;     // That `packet_count_` includes.
   std::vector<Sequence> pushed_sequences_;  // By account service; kMaxSequence without a push.
   AccountShards shards_;
