@@ -41,6 +41,9 @@ StreamPublisher::StreamPublisher(const NodeContext& context, const TradeStore& s
 }
 
 void StreamPublisher::run_in_lane(std::size_t lane_index, auto task) {
+  if (!context_.transport.has_send_lanes()) {
+    return task(*lanes_[lane_index], context_.transport);  // A SendTask would allocate.
+  }
   context_.transport.run_send_task(
       lane_index, [lane = lanes_[lane_index], task = std::move(task)](Transport& transport) {
         task(*lane, transport);
