@@ -360,6 +360,13 @@ void Engine::on_message(GatewayId gateway_id, const Stamp& stamp) {
   stamps_.set_stamp(gateway_id, stamp);
 }
 
+void Engine::on_message(GatewayId /*gateway_id*/, const OrderLabel& label) {
+  responses_.report_event({.account_id = label.account_id,
+                           .order_id = label.order_id,
+                           .type = OrderEventType::kLabeled,
+                           .label = label});
+}
+
 void Engine::on_message(GatewayId gateway_id, const DayRequest& /*request*/) {
   channels_.send_message(make_gateway_node(gateway_id),
                          DayReply{.day_number = market_.get_day_number()});

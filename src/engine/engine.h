@@ -90,6 +90,7 @@ class Engine : public Service {
   void on_message(GatewayId gateway_id, const Stamp& stamp);
   void on_message(GatewayId gateway_id, const FenceRequest& request);
   void on_message(GatewayId gateway_id, const RateLimitUpdate& update);
+  void on_message(GatewayId gateway_id, const OrderLabel& label);
   void on_message(GatewayId gateway_id, const DayRequest& request);
   void on_message(GatewayId gateway_id, const OrderIdRequest& request);
   void on_message(GatewayId gateway_id, const CredentialRequest& request);

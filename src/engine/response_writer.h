@@ -27,6 +27,13 @@ class ResponseWriter {
   /// `sink` gets every change and rejection, also one that no gateway gets. Null ends that.
   void set_event_sink(const OrderEventSink* sink) { event_sink_ = sink; }
 
+  /// For a change that has no OrderResponse.
+  void report_event(const OrderEvent& event) const {
+    if (event_sink_ != nullptr) {
+      (*event_sink_)(event);
+    }
+  }
+
   /// Most responses go to the gateway that sent the command, so its queue is looked up only once.
   /// The lookup also schedules the queue's transmission, so it lasts for one slice at most.
   void select_gateway(GatewayId gateway_id) {

@@ -228,6 +228,7 @@ tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& r
   const Order order = store_.create_order(entry, make_request_terms(request, entry));
   entry.client_order_id = get_ouch_client_order_id(order);
   entry.expected_day = request_day_.value();  // A close or an open may be in transit.
+  client_.label_request({.order_id = entry.order_id, .text = order.terms.client_order_id});
   KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
   store_.advance_order_id();
   store_.save_order(order);
@@ -285,6 +286,9 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
       !availability &&
       (!is_reduction || terms.quantity >= order.executed_quantity + order.open_quantity)) {
     return make_rejection(CancelRejectCode::kOther, availability.error().text);
+  }
+  if (!is_reduction) {
+    client_.label_request({.order_id = entry->order_id, .text = terms.client_order_id});
   }
   if (is_reduction) {
     terms.order_id = order.terms.order_id;  // See Order::has_pending_reduction.

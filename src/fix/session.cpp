@@ -105,6 +105,23 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
     context_.recovery_count.add();
     recovery_executed_quantities_.clear();
     tracker_.start_recovery(client_.get_grant(0).value());
+    return;
+  }
+  // The library now resends the unanswered requests, which the gateway may not have read.
+  for (const OrderId order_id : client_.get_orders(0).list_unanswered_ids()) {
+    if (const std::optional<Order> order = store_.find_open_order(order_id)) {
+      const OrderTerms& terms = order_id == order->terms.order_id ? order->terms : order->new_terms;
+      client_.label_request({.order_id = order_id, .text = terms.client_order_id});
+      label_cancel(*order, order_id);
+    }
+  }
+}
+
+void Session::label_cancel(const Order& order, OrderId order_id) {
+  if (order.has_pending_cancel()) {
+    client_.label_request({true, 0, order_id, order.cancel_client_order_id});
+  } else if (order.has_pending_reduction() && !order.is_mass_canceled) {
+    client_.label_request({true, 0, order_id, order.new_terms.client_order_id});
   }
 }
 
@@ -168,6 +185,7 @@ void Session::send_cancel(const Order& order, Quantity open_quantity) {
           subtract_saturating(order.new_terms.quantity, get_executed_quantity(*live_order)));
     }
     if (open_quantity < std::min(live_order->cancel_quantity, live_order->open_quantity)) {
+      label_cancel(order, terms->order_id);
       // It refuses only if the session has stopped.
       std::ignore = client_.cancel_order({.order_id = terms->order_id, .quantity = open_quantity});
     }

@@ -67,6 +67,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   }
   void on_heartbeat(const Message& heartbeat) override { day_confirmer_.on_message(heartbeat); }
 
+  /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
+  void label_cancel(const Order& order, OrderId order_id);
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.
   [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;

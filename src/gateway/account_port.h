@@ -6,6 +6,7 @@
 #include "core/reference_data.h"
 #include "gateway/client_messages.h"
 #include "wire/numbered_login.h"
+#include "wire/order_label.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::gateway {
@@ -70,6 +71,8 @@ class AccountPort {
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;
+  /// Precedes the request that it names.
+  virtual void submit_label(const OrderLabel& label) = 0;
   /// Makes every id through `order_id` a resend for the rest of the day.
   virtual void mark_order_id_used(Account& account, OrderId order_id) = 0;
   virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;

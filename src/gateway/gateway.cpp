@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/hana/functional/overload.hpp>
 
+#include "core/version_state.h"
 #include "gateway/queries/exposure_queries.h"
 #include "wire/message_routes.h"
 
@@ -21,11 +22,12 @@ constexpr Duration kIdleTaskDelay = 45ms;
 constexpr Duration kHoldTimerInterval = 50us;
 constexpr std::size_t kHoldTimerAccountCount = 16;
 
-std::vector<EngineLink> make_engine_links(const NodeContext& node, const ClockReading& now) {
+std::vector<EngineLink> make_engine_links(const NodeContext& node, const ClockReading& now,
+                                          gateway::LabelTable& labels) {
   std::vector<EngineLink> engines;
   engines.reserve(node.config.engine_count);
   for (std::size_t index = 0; index < node.config.engine_count; ++index) {
-    engines.emplace_back(node, now, static_cast<EngineId>(index));
+    engines.emplace_back(node, now, static_cast<EngineId>(index), labels);
   }
   return engines;
 }
@@ -36,7 +38,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
     : node_{node},
       stream_{node, *this},
       sequencer_{node, make_sequencer_node()},
-      engines_{make_engine_links(node, now_)},
+      engines_{make_engine_links(node, now_, labels_)},
       context_{node.config.gateway, stream_.get_reference_data(), gaps_, now_, engines_,
                {node.metrics},      gateway::MarketDay{stream_}},
       accounts_{context_, node.genesis.accounts},
@@ -158,6 +160,7 @@ gateway::Account& Gateway::open_account(AccountId account_id, gateway::Client& c
                                         std::uint8_t account_index, bool cancel_on_disconnect,
                                         const gateway::LoginTerms& terms) {
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
+  labels_.erase_labels(account_id);
   return ownership_.request_account(account_id, client, account_index, cancel_on_disconnect, terms);
 }
 
@@ -170,6 +173,13 @@ void Gateway::close_account(Account& account) {
 
 void Gateway::submit_request(Account& account, const gateway::ClientRequest& request) {
   accounts_.add_request(account, request);
+}
+
+void Gateway::submit_label(const OrderLabel& label) {
+  if (node_.versions->get_active_version() >= RuleVersion::kRelease040) {
+    accounts_.flush_requests();  // An earlier Cancel of the order must not take it.
+    labels_.add_label(label, now_.monotonic);
+  }
 }
 
 void Gateway::submit_query(Account& account, gateway::Client& client,
@@ -449,6 +459,7 @@ void Gateway::run_periodic_tasks() {
   accounts_.drain_order_id_replies(
       [this](const OrderIdReply& reply) { order_id_lookups_.on_engine_reply(reply); });
   order_id_lookups_.run_timers();
+  labels_.expire_labels(now_.monotonic);
   withdrawals_.decide_requests();
   reconciler_.start_comparisons(kPeriodicTaskInterval + delay);
   usage_monitor_.visit_accounts(kPeriodicTaskInterval + delay);

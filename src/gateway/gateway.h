@@ -67,6 +67,7 @@ class Gateway final : public Node,
   }
   void close_account(Account& account) override;
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
+  void submit_label(const OrderLabel& label) override;
   void mark_order_id_used(Account& account, OrderId order_id) override {
     account.mark_order_id_used(order_id);
   }
@@ -124,6 +125,7 @@ class Gateway final : public Node,
   gateway::GapTracker gaps_;
   StreamSubscriber stream_;
   ChannelClient sequencer_;
+  gateway::LabelTable labels_;
   std::vector<gateway::EngineLink> engines_;  // Indexed by EngineId.
   gateway::AccountContext context_;
   gateway::AccountTable accounts_;

@@ -7,6 +7,7 @@
 #include "wire/event_definitions.h"
 #include "wire/legacy_login_messages.h"
 #include "wire/login_messages.h"
+#include "wire/order_label.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 #include "wire/superseded_messages.h"
@@ -39,7 +40,7 @@ using GatewayToEngine =
     MessageList<EnterRequest, CancelRequest, ReplaceRequest, Stamp, ModifyRequest,
                 MassCancelRequest, FenceRequest, RateLimitUpdate, DayRequest, CredentialRequest,
                 OrderIdRequest, ExtendedEnterRequest, ExtendedReplaceRequest,
-                SupersededEnterRequest>;
+                SupersededEnterRequest, OrderLabel>;
 using SequencerToEngine = MessageList<EngineCommand, FirmControl>;
 
 using EngineToSequencer = MessageList<Trade, CommandApplied, StatusReport, UsageReport>;

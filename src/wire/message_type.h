@@ -73,6 +73,7 @@ enum class MessageType : std::uint8_t {
   kStatusReport = 72,
   kUsageReport = 88,  // Engine to sequencer.
   kFirmControl = 89,  // Sequencer to engine.
+  kOrderLabel = 102,  // Gateway to engine.
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "core/flag.h"
+#include "wire/order_label.h"
 #include "wire/order_messages.h"
 #include "wire/read_index.h"
 
@@ -42,6 +43,7 @@ enum class OrderEventType : std::uint8_t {
   kRejected,        // An Enter or Replace.
   kCancelRejected,  // A Cancel, Modify or Mass Cancel.
   kBroken,          // The execution with `match_number`. It has no other state of the order.
+  kLabeled,
 };
 
 struct OrderEvent {
@@ -64,6 +66,7 @@ struct OrderEvent {
   ExecutionPolicy policy;
   std::uint8_t padding = 0;
   OrderAttributes attributes;
+  OrderLabel label;  // Of kLabeled.
 };
 
 struct RecordStatus {

@@ -60,6 +60,7 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
     case MessageType::kFenceRequest:
       return on_fence(gateway_id, load_value<FenceRequest>(message));
     case MessageType::kRateLimitUpdate:
+    case MessageType::kOrderLabel:
     case MessageType::kDayRequest:
     case MessageType::kCredentialRequest:
     case MessageType::kOrderIdRequest:

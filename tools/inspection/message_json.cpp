@@ -107,6 +107,14 @@ Json describe_fields(const RateLimitUpdate& update) {
                                   {"refill_rate", update.refill_rate.to_double()}});
 }
 
+Json describe_fields(const OrderLabel& label) {
+  return {{"type", label.is_for_cancel ? "cancel_label" : "order_label"},
+          {"account_id", label.account_id},
+          {"order_id", label.order_id},
+          {"username", trim_text(label.username)},
+          {"text", label.get_text()}};
+}
+
 Json describe_fields(const DayRequest& /*request*/) { return {{"type", "day_request"}}; }
 
 Json describe_fields(const CredentialRequest& request) {

@@ -68,6 +68,17 @@ std::vector<ClientOrder*> ClientOrderTable::get_sorted_orders() {
   return sorted_orders;
 }
 
+std::vector<OrderId> ClientOrderTable::list_unanswered_ids() const {
+  std::vector<OrderId> order_ids;
+  entries_.visit_entries([&](const Entry& entry) {
+    const ClientOrder& order = pool_.orders[entry.pool_index];
+    if (order.state != ClientOrder::State::kOpen || order.has_pending_reduction()) {
+      order_ids.push_back(entry.id);
+    }
+  });
+  return order_ids;
+}
+
 std::size_t ClientOrderTable::count_unanswered_requests() const {
   std::size_t count = 0;
   entries_.visit_entries([&](const Entry& entry) {

@@ -126,6 +126,8 @@ class ClientOrderTable {
   }
   /// Counts numbered requests without a reply, and cancels that have yet to take effect.
   [[nodiscard]] std::size_t count_unanswered_requests() const;
+  /// Returns the ids of those requests, and of those cancels' orders.
+  [[nodiscard]] std::vector<OrderId> list_unanswered_ids() const;
   [[nodiscard]] bool has_pending_reductions() const;
   [[nodiscard]] bool has_previous_day_entries() const;
   /// Returns whether a side change is pending beside a Replace or Mass Cancel, whose outcome

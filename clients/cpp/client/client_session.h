@@ -14,6 +14,7 @@
 #include "client/status_tracker.h"
 #include "client/submit_result.h"
 #include "core/time.h"
+#include "wire/order_label.h"
 
 namespace kestrel {
 
@@ -75,6 +76,14 @@ class ClientSession {
       return tl::unexpected{SubmitError::kNotReady};
     }
     return check_submit(0).map([&] { writer_.append_request(request); });
+  }
+
+  /// Names the Enter, Replace or Cancel that follows, in the exchange's order record. It is sent
+  /// once, and only while logged in: repeat it in ClientTap::on_session_start.
+  void label_request(const soup::LabelPacket& label) {
+    if (state_ == State::kLoggedIn && label.text.size() <= OrderLabel::kMaxSize) {
+      writer_.append_debug(soup::encode_label(label));
+    }
   }
 
   /// Optional: hides a cache miss of a later request for `order_id`, which need not exist yet.

@@ -28,12 +28,31 @@ enum class Column : std::uint8_t {
   kMatchNumber,
   kLiquidity,
   kReason,
+  kUsername,
+  kLabel,
 };
 
-constexpr auto kColumnNames = std::to_array<std::string_view>(
-    {"time", "event_id", "event", "account_id", "order_id", "client_order_id", "original_order_id",
-     "symbol", "side", "order_type", "time_in_force", "price", "quantity", "open_quantity",
-     "executed_quantity", "order_reference", "match_number", "liquidity", "reason"});
+constexpr auto kColumnNames = std::to_array<std::string_view>({"time",
+                                                               "event_id",
+                                                               "event",
+                                                               "account_id",
+                                                               "order_id",
+                                                               "client_order_id",
+                                                               "original_order_id",
+                                                               "symbol",
+                                                               "side",
+                                                               "order_type",
+                                                               "time_in_force",
+                                                               "price",
+                                                               "quantity",
+                                                               "open_quantity",
+                                                               "executed_quantity",
+                                                               "order_reference",
+                                                               "match_number",
+                                                               "liquidity",
+                                                               "reason",
+                                                               "username",
+                                                               "label"});
 
 /// Appends one row. Its fields are added in the order of their columns, starting with the first.
 class RowWriter {
@@ -95,8 +114,8 @@ class RowWriter {
   std::size_t column_index_ = 0;
 };
 
-std::string_view get_event_name(OrderEventType type) {
-  switch (type) {
+std::string_view get_event_name(const OrderEvent& event) {
+  switch (event.type) {
     case OrderEventType::kAccepted:
       return "accepted";
     case OrderEventType::kReplaced:
@@ -113,6 +132,8 @@ std::string_view get_event_name(OrderEventType type) {
       return "cancel_rejected";
     case OrderEventType::kBroken:
       return "broken";
+    case OrderEventType::kLabeled:
+      return event.label.is_for_cancel ? "cancel_label" : "order_label";
   }
   return "unknown";
 }
@@ -208,7 +229,7 @@ void OrderFormatter::append_event(std::size_t engine_index, const OrderEvent& ev
   row.add_name(kTime, times_.format_time(event.time));
   row.add_formatted(kEventId, FMT_COMPILE("{}-{}-{}-{}"), generation_, engine_index,
                     event.position.index, event.position.ordinal);
-  row.add_name(kEvent, get_event_name(event.type));
+  row.add_name(kEvent, get_event_name(event));
   row.add_number(kAccountId, to_underlying(event.account_id));
   row.add_number(kOrderId, to_underlying(event.order_id));
   if (const std::string_view text = get_text(event.attributes.client_order_id); !text.empty()) {
@@ -220,7 +241,10 @@ void OrderFormatter::append_event(std::size_t engine_index, const OrderEvent& ev
   if (to_underlying(event.instrument_id) < symbols_.size()) {
     row.add_text(kSymbol, trim_text(symbols_[to_underlying(event.instrument_id)]));
   }
-  if (event.type != OrderEventType::kCancelRejected) {
+  if (event.type == OrderEventType::kLabeled) {
+    row.add_text(kUsername, trim_text(event.label.username));
+    row.add_text(kLabel, event.label.get_text());
+  } else if (event.type != OrderEventType::kCancelRejected) {
     add_terms(event, row);
   }
   if (event.order_reference != 0) {

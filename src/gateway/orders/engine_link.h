@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "channel/channel_client.h"
+#include "gateway/orders/label_table.h"
 #include "gateway/risk/release_bound.h"
 #include "gateway/scheduling/request_window.h"
 #include "wire/order_messages.h"
@@ -32,15 +33,20 @@ struct PendingRequest {
 /// gives in order.
 class EngineLink {
  public:
-  EngineLink(const NodeContext& context, const ClockReading& now, EngineId engine_id)
+  EngineLink(const NodeContext& context, const ClockReading& now, EngineId engine_id,
+             LabelTable& labels)
       : stall_timeout_{2 * context.config.replication.leader_timeout + kStallMargin},
         now_{now},
+        labels_{labels},
         channel_{context, make_engine_node(engine_id)} {}
 
   void send_request(const auto& request, const PendingRequest& pending) {
     if (!is_stamp_queued_) [[unlikely]] {
       is_stamp_queued_ = true;
       channel_.send_message(stamp_);
+    }
+    if (!labels_.is_empty()) [[unlikely]] {
+      send_label(request.type, request.account_id, request.order_id);
     }
     channel_.send_message(request);
     answer_time_ = pending_requests_.empty() ? now_.monotonic : answer_time_;
@@ -219,6 +225,13 @@ class EngineLink {
     std::optional<FenceRequest> waiting;
   };
 
+  [[gnu::noinline]] void send_label(MessageType type, AccountId account_id, OrderId order_id) {
+    if (const auto label =
+            labels_.take_label(account_id, order_id, type == MessageType::kCancelRequest)) {
+      channel_.send_message(*label);
+    }
+  }
+
   bool is_stamp_queued_ = false;
   std::uint32_t day_number_ = 0;  // That the engine has reported.
   std::uint32_t expected_day_number_ = 0;
@@ -230,6 +243,7 @@ class EngineLink {
   Stamp stamp_;
   WallTime entry_time_;
   const ClockReading& now_;
+  LabelTable& labels_;
   RequestWindow window_;
   boost::circular_buffer<PendingRequest> pending_requests_{256};
   ChannelClient channel_;

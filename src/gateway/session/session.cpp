@@ -307,6 +307,18 @@ ouch::DecodeResult<> Session::on_request(Bytes message) {
   return ouch::decode_request(message, [this](const auto& request) { dispatch_request(request); });
 }
 
+void Session::on_debug_packet(std::string_view text) {
+  const auto packet = soup::decode_label(text);
+  if (packet && packet->account_index < slots_.size() && !slots_[packet->account_index].is_moved) {
+    OrderLabel label{.is_for_cancel = packet->is_for_cancel,
+                     .username = username,
+                     .account_id = account_ids_[packet->account_index],
+                     .order_id = packet->order_id};
+    std::ranges::copy(packet->text, label.text.begin());
+    context_.accounts.submit_label(label);
+  }
+}
+
 void Session::on_heartbeat() {
   may_have_unread_resends_ = false;
   select_mode(RecoveryMode::kPlain);

@@ -70,6 +70,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
+  /// Ignores a debug packet that is no valid label.
+  void on_debug_packet(std::string_view text);
   void on_heartbeat();
   void enable_move_reports() { reports_moves_ = true; }
   /// Sends `statuses`, and from then on each one that report_status gets.

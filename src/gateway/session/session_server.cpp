@@ -109,6 +109,9 @@ bool SessionServer::on_control_packet(Connection& connection, const soup::Packet
     session->enable_move_reports();
   } else if (session != nullptr && is_debug_text(packet, soup::kReportStatusText)) {
     sessions_.enable_status_reports(*session);
+  } else if (session != nullptr) {
+    session->on_debug_packet(
+        {reinterpret_cast<const char*>(packet.payload.data()), packet.payload.size()});
   }
   return true;
 }

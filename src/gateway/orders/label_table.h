@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/time.h"
+#include "wire/order_label.h"
+
+namespace kestrel::gateway {
+
+/// The labels whose requests have not been sent to an engine. A label is logged only with its
+/// request, so labels evade no limit of an account. That of a refused request expires.
+class LabelTable {
+ public:
+  static constexpr std::size_t kMaxLabelCount = 65'536;  // One more expires the oldest.
+  static constexpr Duration kLifetime = 10s;
+
+  [[nodiscard]] bool is_empty() const { return labels_.empty(); }
+  void add_label(const OrderLabel& label, MonotonicTime now);
+  [[nodiscard]] std::optional<OrderLabel> take_label(AccountId account_id, OrderId order_id,
+                                                     bool is_for_cancel);
+  /// The account's next session may reuse their order ids.
+  void erase_labels(AccountId account_id);
+  void expire_labels(MonotonicTime now);
+
+ private:
+  using Key = std::tuple<AccountId, OrderId, bool>;
+  using Addition = std::pair<Key, MonotonicTime>;
+
+  void expire_oldest_label();
+
+  std::map<Key, std::pair<OrderLabel, MonotonicTime>> labels_;
+  std::deque<Addition> additions_;
+};
+
+}  // namespace kestrel::gateway
