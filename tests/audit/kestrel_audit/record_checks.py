@@ -8,7 +8,7 @@ from .risk_desk import parse_amount
 
 def check_order_export(history: History, account: Account) -> None:
     rows = account.order_rows
-    exported = Counter((row["event"], int(row["order_id"]), int(row["quantity"]),
+    exported = Counter((row["event"], int(row["order_id"]), int(row["quantity"] or 0),
                         int(row["match_number"] or 0)) for row in rows)
     received: Counter[tuple[str, int, int, int]] = Counter()
     for view in account.views:
