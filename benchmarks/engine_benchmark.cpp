@@ -90,8 +90,14 @@ std::vector<double> time_each_slice(std::span<FencedEngine, 2> engines, auto sta
     return std::min(first_time, time_operation([&] { run_slice(engines[1].engine); }));
   };
   std::vector<double> times{time_slice(start_command)};
-  while (engines[0].engine.has_unfinished_command()) {
-    times.push_back(time_slice([](Engine& engine) { engine.resume_command(); }));
+  while (engines[0].engine.has_unfinished_command() ||
+         engines[0].harness.channels.get_timer_time() == WallTime{}) {
+    for (FencedEngine& engine : engines) {
+      engine.harness.confirm_messages(kGateway);
+    }
+    times.push_back(time_slice([](Engine& engine) {
+      engine.has_unfinished_command() ? engine.resume_command() : engine.on_timer({});
+    }));
   }
   return times;
 }

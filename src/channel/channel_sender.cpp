@@ -13,6 +13,8 @@ constexpr std::size_t kMaxSegmentsPerFlush = 32;
 
 // A confirmation costs a group one log entry. Fewer messages than this wait for the heartbeat.
 constexpr std::uint64_t kMinConfirmationCount = 256;
+// A client confirms this many without delay, because an engine's pages wait for that.
+constexpr std::uint64_t kUrgentConfirmationCount = 768;
 
 }  // namespace
 
@@ -42,7 +44,9 @@ bool ChannelSender::send_messages(std::uint64_t sendable_count, MonotonicTime no
     restart_session();
   }
   if (state_.received_count >= confirmed_count_ + kMinConfirmationCount) {
-    confirmation_deadline_ = std::min(confirmation_deadline_, now + kAckDelay);
+    const bool is_urgent = urgency_ == Urgency::kCritical &&
+                           state_.received_count >= confirmed_count_ + kUrgentConfirmationCount;
+    confirmation_deadline_ = std::min(confirmation_deadline_, is_urgent ? now : now + kAckDelay);
   }
   acked_count_ = std::max(acked_count_, state_.outbound.get_begin_count());
   sent_count_ = std::max(sent_count_, acked_count_);

@@ -35,7 +35,11 @@ class ChannelTable {
   /// From `time` on, the leader logs entries that call Service::on_timer, one at a time. The
   /// service must set it again when it loads a checkpoint.
   void set_timer(WallTime time) { timer_time_ = time; }
-  [[nodiscard]] WallTime get_timer_time() const { return timer_time_; }
+  /// While `is_continuous`, the timer is due whatever its time.
+  void set_continuous_timer(bool is_continuous) { is_timer_continuous_ = is_continuous; }
+  [[nodiscard]] WallTime get_timer_time() const {
+    return is_timer_continuous_ ? WallTime{} : timer_time_;
+  }
   void on_timer_applied() { ++timer_count_; }
   /// Returns the number of timer entries that this process has applied.
   [[nodiscard]] std::uint64_t get_timer_count() const { return timer_count_; }
@@ -104,6 +108,7 @@ class ChannelTable {
   std::uint64_t stamp_number_ = 0;
   WallTime entry_time_;
   WallTime timer_time_ = WallTime::max();
+  bool is_timer_continuous_ = false;
   std::uint64_t timer_count_ = 0;
 };
 

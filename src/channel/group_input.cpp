@@ -204,9 +204,10 @@ void GroupInput::propose_timer(ClockReading now) {
     next_timer_time_ =
         *start_time + std::min(kTimerPeriodFactor * (now.monotonic - *start_time), kMaxTimerPeriod);
   }
-  if (now.monotonic >= next_timer_time_ &&
-      host_.replica.propose(make_command_tag(CommandType::kTimer, make_sequencer_node()), {},
-                            now)) {
+  if (now.monotonic < next_timer_time_) {
+    deadline_ = std::min(deadline_, next_timer_time_);
+  } else if (host_.replica.propose(make_command_tag(CommandType::kTimer, make_sequencer_node()), {},
+                                   now)) {
     timer_count_ = host_.channels.get_timer_count() + 1;
     timer_start_time_ = now.monotonic;
   }

@@ -50,6 +50,7 @@ enum class SectionTag : std::uint32_t {
   kDayClock,
   // Of an engine, since 0.4.0.
   kFeed = 110,
+  kBookJobs = 170,
   kInstrumentControls = 130,  // Of an engine.
   kUsageMeasurements = 140,   // Of the sequencer.
 };
@@ -69,6 +70,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kAuctionBook:
     case SectionTag::kLastPrices:
     case SectionTag::kFeed:
+    case SectionTag::kBookJobs:
     case SectionTag::kExchangeState:
     case SectionTag::kLastLogins:
     case SectionTag::kClientTokens:

@@ -140,6 +140,13 @@ void Auctioneer::start_day() {
   }
 }
 
+bool Auctioneer::has_due_cross() const {
+  return std::ranges::any_of(calls_, [this](const auto& entry) {
+    return entry.second.end_time <= time_.wall ||
+           statuses_.get_status(entry.first).phase == TradingPhase::kCrossing;
+  });
+}
+
 void Auctioneer::run_due_work() {
   steps_.add_step([this, unit_count = kUnitsPerEntry]() mutable {
     for (const int end = std::max(unit_count - kUnitsPerStep, 0); unit_count > end;) {

@@ -40,6 +40,8 @@ class Auctioneer {
   void close_day();
   void start_day();
 
+  /// Returns whether run_due_work may start a cross.
+  [[nodiscard]] bool has_due_cross() const;
   /// Adds a step for one entry's share of the work that is due.
   void run_due_work();
   /// Adds steps that complete the auctions of `scope`, whatever their size.

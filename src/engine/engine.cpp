@@ -47,6 +47,16 @@ bool is_for_one_day(const auto& request) {
          request.order_id != OrderId{};
 }
 
+/// Returns whether the event can change the orders of any account, without a job.
+bool may_change_books(EventType type) {
+  return type == EventType::kInstrumentChanged || type == EventType::kMarketChanged ||
+         type == EventType::kTradingAction;
+}
+
+bool reports_usage(EventType type) {
+  return type == EventType::kBalanceSet || type == EventType::kExposureModeSet;
+}
+
 void use_order_id(EngineAccount& account, OrderId order_id) {
   account.highest_order_id = std::max(account.highest_order_id, order_id);
 }
@@ -76,7 +86,20 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")},
       statuses_{context, market_, last_trades_, feed_, channels},
       auctioneer_{context,  market_, statuses_, book_,  crosses_,
-                  matcher_, feed_,   channels,  steps_, command_time_} {
+                  matcher_, feed_,   channels,  steps_, command_time_},
+      jobs_{context.metrics,
+            accounts_,
+            orders_,
+            matcher_,
+            crosses_,
+            responses_,
+            channels,
+            steps_,
+            {.on_fence_due =
+                 [this](AccountIndex index, const BookJobs::Fence& fence) {
+                   fences_.complete_fence(index, fence);
+                 },
+             .on_desk_cancels_finished = [this] { complete_commands(); }}} {
   for (const Instrument& instrument : context.genesis.instruments) {
     set_instrument(instrument);
   }
@@ -112,6 +135,7 @@ void Engine::set_rule_version(RuleVersion version) {
   }
   rule_version_ = version;
   responses_.set_rule_version(version);
+  jobs_.set_rule_version(version);
   update_trade_day();
 }
 
@@ -143,6 +167,11 @@ void Engine::on_view_started(const ViewGap& gap) {
 void Engine::on_timer(EntryTime time) {
   command_time_ = time;
   feed_.set_time(time.wall);
+  if (!jobs_.is_empty() && auctioneer_.has_due_cross()) {
+    jobs_.finish_all_jobs();
+  } else {
+    jobs_.run_page(time.log);
+  }
   auctioneer_.run_due_work();
   resume_command();
 }
@@ -159,6 +188,7 @@ void Engine::on_peer_silent(NodeId peer) {
 void Engine::on_channel_closed(NodeId peer) {
   if (peer.role == Role::kGateway) {
     stamps_.clear_stamp(GatewayId{peer.index});
+    jobs_.on_channel_closed(GatewayId{peer.index});
   }
   on_peer_silent(peer);
 }
@@ -178,6 +208,9 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kTradingPhases, statuses_);
   if (!book_.is_empty() || !auctioneer_.is_empty()) {
     save_section(checkpoint, SectionTag::kAuctionBook, book_, crosses_, auctioneer_);
+  }
+  if (!jobs_.is_empty()) {
+    save_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_);
   }
 }
 
@@ -202,6 +235,10 @@ void Engine::load_state(Bytes& checkpoint) {
     book_.clear();
     crosses_.clear();
     auctioneer_.clear();
+  }
+  if (!try_load_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_)) {
+    jobs_.clear();
+    unconfirmed_commands_ = {};
   }
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
@@ -318,10 +355,38 @@ void Engine::admit_request(GatewayId gateway_id, const auto& request) {
     return;
   }
   const AccountIndex account_index = get_account_index(request.account_id);
+  if (!jobs_.is_empty()) [[unlikely]] {
+    return admit_during_jobs(gateway_id, account_index, request);
+  }
+  apply_request(gateway_id, account_index, request);
+}
+
+[[gnu::noinline]] void Engine::admit_during_jobs(GatewayId gateway_id, AccountIndex account_index,
+                                                 auto request) {
+  if (jobs_.find_fence(account_index) != nullptr) {
+    const FenceHandler::Terms terms = fences_.get_newest_terms(account_index);
+    if (terms.owner != gateway_id || request.epoch != decltype(request.epoch){terms.epoch}) {
+      return refuse_stale_request(gateway_id, request);
+    }
+    jobs_.finish_jobs(account_index);
+    return steps_.add_action([=, this] { admit_request(gateway_id, request); });
+  }
+  jobs_.settle_request(account_index, request);
+  if (steps_.has_added_steps()) {
+    return steps_.add_action([=, this] { apply_request(gateway_id, account_index, request); });
+  }
+  apply_request(gateway_id, account_index, request);
+}
+
+void Engine::refuse_stale_request(GatewayId gateway_id, const auto& request) {
+  stale_request_count_.add();
+  responses_.write_refusal(gateway_id, request, RejectReason::kStaleEpoch);
+}
+
+void Engine::apply_request(GatewayId gateway_id, AccountIndex account_index, const auto& request) {
   const Origin origin{gateway_id, account_index, accounts_[account_index]};
   if (!is_from_owner(origin, request)) [[unlikely]] {
-    stale_request_count_.add();
-    return responses_.write_refusal(gateway_id, request, RejectReason::kStaleEpoch);
+    return refuse_stale_request(gateway_id, request);
   }
   request_count_.add();
   if (stamps_.precedes_market_open(gateway_id) && is_for_one_day(request)) [[unlikely]] {
@@ -401,15 +466,14 @@ void Engine::on_message(GatewayId gateway_id, const FenceRequest& request) {
   const AccountIndex account_index = get_account_index(request.account_id);
   // An epoch is granted once and a channel delivers once, so a valid fence is strictly higher. A
   // kill also arrives from the sequencer, and from each gateway at which the account logs in.
-  const Epoch epoch = accounts_.read_control(account_index).epoch;
-  const bool is_repeated_kill = request.is_kill && request.epoch == epoch &&
-                                accounts_.read_account(account_index).owner == kNoGateway;
-  if (request.epoch <= epoch && !is_repeated_kill) {
-    stale_request_count_.add();
-    return responses_.write_refusal(gateway_id, request, RejectReason::kStaleEpoch);
+  const FenceHandler::Terms terms = fences_.get_newest_terms(account_index);
+  const bool is_repeated_kill =
+      request.is_kill && request.epoch == terms.epoch && terms.owner == kNoGateway;
+  if (request.epoch <= terms.epoch && !is_repeated_kill) {
+    return refuse_stale_request(gateway_id, request);
   }
   fence_count_.add();
-  fences_.apply_fence(gateway_id, account_index, request, command_time_.log);
+  fences_.apply_fence(gateway_id, account_index, request);
 }
 
 inline bool Engine::is_plain(InstrumentId instrument_id, const auto& request) const {
@@ -608,8 +672,13 @@ void Engine::on_request(const Origin& origin, const MassCancelRequest& request) 
   use_order_id(origin.account, request.order_id);
   canceler_.cancel_orders(origin.account_index, {request.instrument_id, request.side},
                           request.reason);
-  steps_.add_action([this, gateway_id = origin.gateway_id, request] {
-    responses_.write_refusal(gateway_id, request);
+  steps_.add_action([this, origin, request] {
+    if (!jobs_.has_jobs(origin.account_index)) {
+      return responses_.write_refusal(origin.gateway_id, request);
+    }
+    responses_.write_mass_cancel_progress(origin.account, request.order_id,
+                                          MassCancelProgress::kStarted);
+    jobs_.add_answer(origin.account_index, request);
   });
 }
 
@@ -704,12 +773,34 @@ void Engine::on_command(const FirmControl& control) {
 
 void Engine::on_command(const EngineCommand& command) {
   const StreamEvent& event = command.event;
-  apply_event(event);
+  if (may_change_books(event.type)) {
+    jobs_.finish_all_jobs();
+  } else if (reports_usage(event.type) &&
+             jobs_.has_cancels(accounts_.find_index(event.account_id))) {
+    jobs_.finish_jobs(accounts_.find_index(event.account_id));
+  }
+  steps_.add_action([this, event] { apply_event(event); });
   // A command without a sequence only repeats reference data, after an upgrade.
   if (event.sequence != Sequence{}) {
     steps_.add_action([this, sequence = event.sequence] {
-      channels_.send_message(make_sequencer_node(), CommandApplied{.sequence = sequence});
+      unconfirmed_commands_.sequence = sequence;
+      complete_commands();
     });
+  }
+}
+
+void Engine::complete_commands() {
+  if (jobs_.has_desk_cancels()) {
+    return;
+  }
+  const UnconfirmedCommands commands = std::exchange(unconfirmed_commands_, {});
+  if (commands.has_close) {
+    orders_.clear_slots();
+    auctioneer_.close_day();
+    feed_.write_system_event(itch::SystemCode::kSystemClose);
+  }
+  if (commands.sequence != Sequence{}) {
+    channels_.send_message(make_sequencer_node(), CommandApplied{.sequence = commands.sequence});
   }
 }
 
@@ -770,9 +861,11 @@ void Engine::start_day(Sequence sequence) {
 void Engine::close_day() {
   canceler_.cancel_accounts([](AccountIndex) { return true; }, CancelReason::kExpired);
   steps_.add_action([this] {
-    orders_.clear_slots();
-    auctioneer_.close_day();
-    feed_.write_system_event(itch::SystemCode::kSystemClose);
+    unconfirmed_commands_.has_close = true;
+    if (!auctioneer_.is_empty()) {
+      jobs_.finish_all_jobs();  // No call may outlast the day.
+    }
+    complete_commands();
   });
 }
 

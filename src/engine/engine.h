@@ -15,7 +15,7 @@ namespace kestrel {
 
 /// One engine's replicated logic: it admits requests by epoch and stamp, passes them to the
 /// Matcher, and applies the sequencer's commands. Work that grows with the state runs in a
-/// StepQueue.
+/// StepQueue, and that of one large account in BookJobs.
 class Engine : public Service {
  public:
   struct AccountTotals {
@@ -62,6 +62,7 @@ class Engine : public Service {
   void set_event_sink(const OrderEventSink* sink) { responses_.set_event_sink(sink); }
   /// Affects no result. See StepQueue.
   void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
+  void set_page_size(std::uint32_t page_size) { jobs_.set_page_size(page_size); }
 
  private:
   /// The sender and the account of an admitted request.
@@ -69,6 +70,13 @@ class Engine : public Service {
     GatewayId gateway_id{};
     AccountIndex account_index = 0;
     EngineAccount& account;
+  };
+
+  /// What waits for BookJobs::has_desk_cancels to become false.
+  struct UnconfirmedCommands {
+    Sequence sequence{};  // Of the newest; 0 for none.
+    Flag has_close = false;
+    std::array<std::uint8_t, 7> padding{};
   };
 
   /// Adds the account if it is new.
@@ -95,6 +103,10 @@ class Engine : public Service {
   void on_message(GatewayId gateway_id, const OrderIdRequest& request);
   void on_message(GatewayId gateway_id, const CredentialRequest& request);
   void admit_request(GatewayId gateway_id, const auto& request);
+  /// Settles the orders that `request` can read or change, and then applies it.
+  void admit_during_jobs(GatewayId gateway_id, AccountIndex account_index, auto request);
+  void apply_request(GatewayId gateway_id, AccountIndex account_index, const auto& request);
+  void refuse_stale_request(GatewayId gateway_id, const auto& request);
   [[nodiscard]] bool is_from_owner(const Origin& origin, const auto& request) const;
 
   void on_request(const Origin& origin, const std::derived_from<EnterRequest> auto& request);
@@ -117,6 +129,7 @@ class Engine : public Service {
   void on_command(const EngineCommand& command);
   void on_command(const FirmControl& control);
   void apply_event(const StreamEvent& event);
+  void complete_commands();
   void apply_control(AccountId account_id, Sequence sequence);
   void report_usage(const StreamEvent& event);
   void change_instrument(const Instrument& instrument);
@@ -159,8 +172,11 @@ class Engine : public Service {
   Auctioneer auctioneer_;
   ConditionalMatcher conditional_matcher_{orders_,     market_,  statuses_,
                                           auctioneer_, matcher_, steps_};
-  MassCanceler canceler_{accounts_, orders_, matcher_, crosses_, steps_};
-  FenceHandler fences_{accounts_, orders_, market_, matcher_, canceler_, channels_, steps_};
+  UnconfirmedCommands unconfirmed_commands_;
+  BookJobs jobs_;
+  MassCanceler canceler_{accounts_, orders_, matcher_, crosses_, jobs_, steps_};
+  FenceHandler fences_{accounts_, orders_,   market_, canceler_,
+                       jobs_,     channels_, steps_,  command_time_};
   TradingCommands trading_commands_{statuses_, auctioneer_, canceler_, steps_};
 };
 

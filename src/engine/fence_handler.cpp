@@ -2,81 +2,92 @@
 
 namespace kestrel {
 
-void FenceHandler::apply_fence(GatewayId gateway_id, AccountIndex account_index,
-                               const FenceRequest& request, LogTime time) {
-  if (request.is_kill) {
-    kill_account(account_index, request.epoch);
-  } else {
-    change_owner(gateway_id, account_index, request);
-  }
-  steps_.add_action([=, this] { send_fence_reply(gateway_id, account_index, time); });
+FenceHandler::Terms FenceHandler::get_terms(const BookJobs::Fence& fence) {
+  const FenceRequest& request = fence.request;
+  return request.is_kill ? Terms{request.epoch}
+                         : Terms{request.epoch, fence.gateway_id, request.cancel_on_disconnect};
 }
 
-void FenceHandler::change_owner(GatewayId gateway_id, AccountIndex account_index,
-                                const FenceRequest& request) {
-  // No session inherits the orders, and the previous owner's channel can no longer cancel them.
-  if (request.is_sessionless && accounts_.read_control(account_index).cancel_on_disconnect) {
+FenceHandler::Terms FenceHandler::get_newest_terms(AccountIndex account_index) const {
+  if (const BookJobs::Fence* const fence = jobs_.find_fence(account_index)) {
+    return get_terms(*fence);
+  }
+  const AccountControl& control = accounts_.read_control(account_index);
+  return {control.epoch, accounts_.read_account(account_index).owner, control.cancel_on_disconnect};
+}
+
+// Cancels come first, so that the previous owner can report them to its client.
+void FenceHandler::apply_fence(GatewayId gateway_id, AccountIndex account_index,
+                               const FenceRequest& request) {
+  if (request.is_kill) {
+    canceler_.cancel_orders(account_index, {}, CancelReason::kSupervisory);
+  } else if (request.is_sessionless && get_newest_terms(account_index).cancel_on_disconnect) {
+    // No session inherits the orders, and the previous owner's channel can no longer cancel them.
     canceler_.cancel_orders(account_index, {}, CancelReason::kSystem);
   }
+  complete_or_queue_fence(account_index, {request, gateway_id});
+}
+
+void FenceHandler::kill_account(AccountIndex account_index, Epoch epoch) {
+  canceler_.cancel_orders(account_index, {}, CancelReason::kSupervisory);
+  if (epoch > get_newest_terms(account_index).epoch) {
+    complete_or_queue_fence(account_index,
+                            {.request = {.is_kill = true, .epoch = epoch}, .expects_reply = false});
+  }
+}
+
+void FenceHandler::complete_or_queue_fence(AccountIndex account_index,
+                                           const BookJobs::Fence& fence) {
   steps_.add_action([=, this] {
-    accounts_.set_fence(account_index, request.epoch, gateway_id, request.cancel_on_disconnect);
-    if (!request.is_sessionless) {
-      restate_orders(account_index);
+    if (jobs_.has_jobs(account_index)) {
+      jobs_.add_fence(account_index, fence);
+    } else {
+      complete_fence(account_index, fence);
     }
   });
 }
 
-// Cancels first, so that the previous owner can report the cancels to its client.
-void FenceHandler::kill_account(AccountIndex account_index, Epoch epoch) {
-  canceler_.cancel_orders(account_index, {}, CancelReason::kSupervisory);
-  if (epoch > accounts_.read_control(account_index).epoch) {
-    steps_.add_action([=, this] { accounts_.set_fence(account_index, epoch, kNoGateway, false); });
+void FenceHandler::complete_fence(AccountIndex account_index, const BookJobs::Fence& fence) {
+  const Terms terms = get_terms(fence);
+  accounts_.set_fence(account_index, terms.epoch, terms.owner, terms.cancel_on_disconnect);
+  if (!fence.expects_reply) {
+    return;
   }
+  const NodeId gateway = make_gateway_node(fence.gateway_id);
+  if (!fence.request.is_kill && !fence.request.is_sessionless) {
+    if (jobs_.has_large_book(account_index)) {
+      channels_.send_message(gateway, PagedFenceReply{make_reply(account_index)});
+      return jobs_.start_restatement(account_index);
+    }
+    restate_orders(account_index);
+  }
+  steps_.add_action([=, this] { channels_.send_message(gateway, make_reply(account_index)); });
 }
 
 void FenceHandler::cancel_on_disconnect(GatewayId gateway_id) {
   canceler_.cancel_accounts(
       [this, gateway_id](AccountIndex index) {
-        return accounts_.read_control(index).cancel_on_disconnect &&
-               accounts_.read_account(index).owner == gateway_id;
+        const Terms terms = get_newest_terms(index);
+        return terms.cancel_on_disconnect && terms.owner == gateway_id;
       },
       CancelReason::kSystem);
 }
 
 void FenceHandler::restate_orders(AccountIndex account_index) {
-  const EngineAccount& account = accounts_.read_account(account_index);
-  steps_.add_step([this, &account, epoch = accounts_.read_control(account_index).epoch,
-                   index = orders_.get_account_orders(account_index).list.get_first()]() mutable {
-    if (index == kNoOrder) {
-      return true;
-    }
-    const Order& order = orders_.read_order(index);
-    channels_.send_message(make_gateway_node(account.owner),
-                           OpenOrder{.side = order.side,
-                                     .instrument_id = order.instrument_id,
-                                     .account_id = account.account_id,
-                                     .epoch = epoch,
-                                     .order_id = order.order_id,
-                                     .open_quantity = order.open_quantity,
-                                     .policy_bits = order.flags.get_policy().get_bits(),
-                                     .executed_quantity = order.executed_quantity,
-                                     .price = order.price,
-                                     .order_reference = order.order_reference,
-                                     .attributes = order.attributes});
-    matcher_.report_reservation(index);
-    index = orders_.get_node(index).account_links.next;
-    return false;
-  });
+  steps_.add_step(
+      [this, index = orders_.get_account_orders(account_index).list.get_first()]() mutable {
+        if (index == kNoOrder) {
+          return true;
+        }
+        jobs_.restate_order(std::exchange(index, orders_.get_node(index).account_links.next));
+        return false;
+      });
 }
 
-void FenceHandler::send_fence_reply(GatewayId gateway_id, AccountIndex account_index,
-                                    LogTime time) {
+FenceReply FenceHandler::make_reply(AccountIndex account_index) const {
   const EngineAccount& account = accounts_.read_account(account_index);
   const AccountControl& control = accounts_.read_control(account_index);
-  channels_.send_message(
-      make_gateway_node(gateway_id),
-      FenceReply{
-          .is_kill = account.owner == kNoGateway,
+  return {.is_kill = account.owner == kNoGateway,
           .refill_rate = control.refill_rate,
           .account_id = account.account_id,
           .epoch = control.epoch,
@@ -86,11 +97,11 @@ void FenceHandler::send_fence_reply(GatewayId gateway_id, AccountIndex account_i
           .highest_order_id = account.highest_order_id,
           .day_number = market_.get_day_number(),
           .day_execution_count = account.execution_count - control.earlier_execution_count,
-          .superseded_request_count = account.superseded_requests.estimate_recent_count(time),
-          .refill_milliseconds = control.get_refill_milliseconds(time),
+          .superseded_request_count = account.superseded_requests.estimate_recent_count(time_.log),
+          .refill_milliseconds = control.get_refill_milliseconds(time_.log),
           .buy_counter = account.side_counters[1],
           .sell_counter = account.side_counters[0],
-          .carried_counter = control.carried_counter});
+          .carried_counter = control.carried_counter};
 }
 
 }  // namespace kestrel

@@ -6,37 +6,54 @@
 namespace kestrel {
 
 /// Changes the owner of an account, and acts when an owner is lost. It works in steps.
+///
+/// The account's unfinished jobs report to its present owner, so a fence waits for them. From its
+/// own log position on, it still makes every other gateway's requests stale.
 class FenceHandler {
  public:
+  /// What an account's newest fence sets, whether or not it waits.
+  struct Terms {
+    Epoch epoch{};
+    GatewayId owner = kNoGateway;
+    bool cancel_on_disconnect = false;
+  };
+
   FenceHandler(EngineAccountTable& accounts, const OrderStore& orders, const MarketTable& market,
-               Matcher& matcher, MassCanceler& canceler, ChannelTable& channels, StepQueue& steps)
+               MassCanceler& canceler, BookJobs& jobs, ChannelTable& channels, StepQueue& steps,
+               const EntryTime& time)
       : accounts_{accounts},
         orders_{orders},
         market_{market},
-        matcher_{matcher},
         canceler_{canceler},
+        jobs_{jobs},
         channels_{channels},
-        steps_{steps} {}
+        steps_{steps},
+        time_{time} {}
+
+  [[nodiscard]] Terms get_newest_terms(AccountIndex account_index) const;
 
   /// `request.epoch` is above the account's, or repeats its kill. Restates the orders, or cancels
-  /// them for a kill, and then sends the FenceReply.
-  void apply_fence(GatewayId gateway_id, AccountIndex account_index, const FenceRequest& request,
-                   LogTime time);
+  /// them for a kill, and replies.
+  void apply_fence(GatewayId gateway_id, AccountIndex account_index, const FenceRequest& request);
+  /// Does what apply_fence has left to follow the account's jobs.
+  void complete_fence(AccountIndex account_index, const BookJobs::Fence& fence);
   void kill_account(AccountIndex account_index, Epoch epoch);
   void cancel_on_disconnect(GatewayId gateway_id);
 
  private:
-  void change_owner(GatewayId gateway_id, AccountIndex account_index, const FenceRequest& request);
+  [[nodiscard]] static Terms get_terms(const BookJobs::Fence& fence);
+  void complete_or_queue_fence(AccountIndex account_index, const BookJobs::Fence& fence);
   void restate_orders(AccountIndex account_index);
-  void send_fence_reply(GatewayId gateway_id, AccountIndex account_index, LogTime time);
+  [[nodiscard]] FenceReply make_reply(AccountIndex account_index) const;
 
   EngineAccountTable& accounts_;
   const OrderStore& orders_;
   const MarketTable& market_;
-  Matcher& matcher_;
   MassCanceler& canceler_;
+  BookJobs& jobs_;
   ChannelTable& channels_;
   StepQueue& steps_;
+  const EntryTime& time_;  // Of the log entry that is being applied.
 };
 
 }  // namespace kestrel

@@ -16,6 +16,14 @@ bool is_selected(const Order& order, MassCanceler::Filter filter) {
 }  // namespace
 
 void MassCanceler::cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason) {
+  if (filter.instrument_id == kNoInstrument && filter.side == Side{} &&
+      (jobs_.has_jobs(account_index) || jobs_.has_large_book(account_index))) {
+    return jobs_.add_cancel(account_index, reason);
+  }
+  if (jobs_.has_jobs(account_index)) {
+    jobs_.finish_jobs(account_index);
+    return steps_.add_action([=, this] { cancel_orders(account_index, filter, reason); });
+  }
   if (filter.instrument_id == kNoInstrument ? crosses_.is_empty()
                                             : !crosses_.has_cross(filter.instrument_id)) {
     return cancel_settled_orders(account_index, filter, reason);

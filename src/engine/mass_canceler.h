@@ -6,11 +6,12 @@
 #include <map>
 #include <utility>
 
-#include "engine/cross_executor.h"
+#include "engine/book_jobs.h"
 
 namespace kestrel {
 
-/// Cancels sets of orders. Each function only adds steps. An account's orders go oldest first.
+/// Cancels sets of orders. Each function only adds steps or jobs. An account's orders go oldest
+/// first.
 class MassCanceler {
  public:
   /// kNoInstrument and Side{} select all.
@@ -20,11 +21,20 @@ class MassCanceler {
   };
 
   MassCanceler(EngineAccountTable& accounts, OrderStore& orders, Matcher& matcher,
-               CrossExecutor& crosses, StepQueue& steps)
-      : accounts_{accounts}, orders_{orders}, matcher_{matcher}, crosses_{crosses}, steps_{steps} {}
+               CrossExecutor& crosses, BookJobs& jobs, StepQueue& steps)
+      : accounts_{accounts},
+        orders_{orders},
+        matcher_{matcher},
+        crosses_{crosses},
+        jobs_{jobs},
+        steps_{steps} {}
 
+  /// Without a filter, a large book gets a job.
   void cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason);
   void cancel_accounts(std::function<bool(AccountIndex)> is_selected, CancelReason reason);
+
+  // The next three require that no job exists.
+
   /// Cancels the buys above the band and the sells below it. No other order can trade outside it,
   /// because a taker's limit is within it. Also cancels the market orders, which were reserved for
   /// the previous band. The instrument has no cross in progress.
@@ -65,6 +75,7 @@ class MassCanceler {
   OrderStore& orders_;
   Matcher& matcher_;
   CrossExecutor& crosses_;
+  BookJobs& jobs_;
   StepQueue& steps_;
   std::map<AccountIndex, Summary> summaries_;
 };

@@ -111,6 +111,17 @@ class ResponseWriter {
     channels_.send_message(make_gateway_node(gateway_id), response);
   }
 
+  void write_mass_cancel_progress(const EngineAccount& account, OrderId order_id,
+                                  MassCancelProgress progress) {
+    channels_.send_message(make_gateway_node(account.owner),
+                           OrderResponse{.completed_request = MessageType::kMassCancelRequest,
+                                         .epoch = account.epoch_tag,
+                                         .account_id = account.account_id,
+                                         .order_id = order_id,
+                                         .code = to_underlying(progress),
+                                         .outcome = Outcome::kIgnored});
+  }
+
  private:
   void convert_if_superseded(OrderResponse& response) const {
     if (has_superseded_layout_) [[unlikely]] {

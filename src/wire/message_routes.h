@@ -50,8 +50,9 @@ using GatewayToSequencer =
 using AdminToSequencer = MessageList<AdminRequest, OrderedAdminRequest, ActionTimeRequest,
                                      AuditRowPart, AuditRowRelease>;
 
-using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
-                                    CredentialReply, OrderIdReply, SupersededOrderResponse>;
+using EngineToGateway =
+    MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply, CredentialReply,
+                OrderIdReply, SupersededOrderResponse, PagedFenceReply, RestatementEnd>;
 using SequencerToGateway = MessageList<ConditionalLoginReply, AcquireReply, TokenAcquireReply,
                                        WithdrawalRequest, AdminReply>;
 using SequencerToAdmin = MessageList<AdminReply, ActionTimeReply>;

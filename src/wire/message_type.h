@@ -69,6 +69,9 @@ enum class MessageType : std::uint8_t {
   // Gateway to engine.
   kExtendedEnterRequest = 48,
   kExtendedReplaceRequest = 49,
+  // Engine to gateway.
+  kPagedFenceReply = 56,
+  kRestatementEnd = 57,
   // Engine to sequencer.
   kStatusReport = 72,
   kUsageReport = 88,  // Engine to sequencer.

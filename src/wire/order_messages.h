@@ -274,11 +274,18 @@ enum class Outcome : std::uint8_t {
   kExecuted,  // quantity, price; reference is the match number; code is the Liquidity.
   kCanceled,  // quantity removed, which had reserved price; code is the CancelReason.
   kRejected,  // code is the RejectReason. Any request, a fence too, can get kStaleEpoch.
-  kIgnored,   // The request changed nothing, or a mass cancel has finished.
+  kIgnored,   // The request changed nothing. For a mass cancel, code is the MassCancelProgress.
   kModified,  // quantity now open; code is the Side.
   /// A sell that awaits an auction, or has outlasted one, now reserves price for each open share.
   /// Until then, a resting order reserves its limit. No client gets a report.
   kReserved,
+};
+
+/// The mass cancel of a large book has two answers, and later requests are answered between them.
+enum class MassCancelProgress : std::uint8_t {
+  kWhole,     // The only answer, which follows the cancels.
+  kStarted,   // It keeps the order of the answers.
+  kFinished,  // It follows the cancels, and is for the account's oldest started mass cancel.
 };
 
 /// A committed change to an order. It has the epoch of the account's current fence and goes to
@@ -322,7 +329,7 @@ consteval bool check_any_bytes_are_valid<OrderResponse>() {
   return true;
 }
 
-/// One of the resting orders that precede a FenceReply.
+/// One of the resting orders that precede a FenceReply or follow a PagedFenceReply.
 struct OpenOrder {
   MessageType type = MessageType::kOpenOrder;
   Side side{};
@@ -364,6 +371,22 @@ struct FenceReply {
   MoneyCounter buy_counter;
   MoneyCounter sell_counter;
   MoneyCounter carried_counter;  // Executed buys less executed sells, before `day_number`.
+};
+
+/// The reply to the fence of a large book, whose OpenOrders follow it, until a RestatementEnd. The
+/// epoch's responses may come between them, each after the OpenOrder of its order.
+struct PagedFenceReply : FenceReply {
+  constexpr explicit PagedFenceReply(const FenceReply& reply) : FenceReply{reply} {
+    type = MessageType::kPagedFenceReply;
+  }
+  constexpr PagedFenceReply() : PagedFenceReply{FenceReply{}} {}
+};
+
+struct RestatementEnd {
+  MessageType type = MessageType::kRestatementEnd;
+  std::array<std::uint8_t, 3> padding{};
+  AccountId account_id{};
+  Epoch epoch{};
 };
 
 }  // namespace kestrel

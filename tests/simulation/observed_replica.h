@@ -23,6 +23,8 @@ class ObservedReplica final : public Node {
     feed_process_.emplace(feed, context, node_, poller);
   }
 
+  [[nodiscard]] ReplicaNode& get_node() { return node_; }
+
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     node_.on_datagram(datagram, now);
   }

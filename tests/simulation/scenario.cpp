@@ -1,5 +1,7 @@
 #include "simulation/scenario.h"
 
+#include "engine/book_jobs.h"
+
 #include <fmt/format.h>
 #include <algorithm>
 
@@ -136,6 +138,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
   }
   draw_genesis(random, scenario);
   draw_risk_settings(random, scenario.genesis);
+  scenario.page_size = Random{random}.draw_chance(0.5) ? 1 : BookJobs::kPageSize;
   scenario.config.gateway_count = scenario.gateway_count;
   scenario.config.account_service_count = scenario.gateway_count >= 4 ? 4 : 2;
   return scenario;

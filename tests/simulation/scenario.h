@@ -35,7 +35,8 @@ struct Scenario {
   Duration admin_interval{};
   std::int64_t typical_balance = 0;  // Covers only a few orders.
   bool may_exceed_failure_model = false;
-  bool has_auctions = false;  // And market halts and price controls.
+  std::uint32_t page_size = 0;  // See BookJobs.
+  bool has_auctions = false;    // And market halts and price controls.
 };
 
 /// `is_large` selects 100 gateways and 32 engines.

@@ -53,15 +53,24 @@ std::vector<Host*> SimulatedCluster::list_group(const Host& host) {
   return group;
 }
 
+static void set_page_size(auto& node, const Scenario& scenario) {
+  if constexpr (requires { node.get_engine(); }) {
+    node.get_engine().set_page_size(scenario.page_size);
+  }
+}
+
 template <typename ReplicaNode>
 void SimulatedCluster::add_replica_group(NodeId group) {
   const auto create_replica = [this](Host& host,
                                      const NodeContext& context) -> std::unique_ptr<Node> {
     if (restored_group == get_replica(context.node_id, 0)) {
-      return std::make_unique<ReplicaNode>(context, host.get_disk());
+      auto replica = std::make_unique<ReplicaNode>(context, host.get_disk());
+      set_page_size(*replica, environment.scenario);
+      return replica;
     }
     auto replica =
         std::make_unique<ObservedReplica<ReplicaNode>>(context, host.get_disk(), observer);
+    set_page_size(replica->get_node(), environment.scenario);
     if constexpr (std::same_as<ReplicaNode, EngineNode>) {
       replica->attach_feed(feeds[context.node_id.index], context, host.get_poller());
     }

@@ -72,6 +72,8 @@ constexpr const char* kRequiredCounters[] = {
     "sim_imports_applied",
     "sim_imports_refused",
     "sim_imports_resent",
+    "engine_book_pages_total",
+    "engine_orders_settled_early_total",
     "sim_kills_applied_by_fences",
     "sim_limit_rejects_checked",
     "sim_login_conflicts_after_close",

@@ -351,8 +351,7 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   }
   // A release that precedes an engine's fence reply is part of that reply.
   const bool follows_fence =
-      epoch == get_epoch() &&
-      (ownership_.is_active() || !ownership_.get_unfenced_engines()[to_underlying(engine_id)]);
+      epoch == get_epoch() && (ownership_.is_active() || ownership_.has_reply(engine_id, epoch));
   if (follows_fence) [[likely]] {
     risk_.release_amount(message.released);
     if (get_ledger().is_net() || !ownership_.is_active()) [[unlikely]] {
@@ -375,7 +374,10 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
 [[gnu::noinline]] OrderId Account::apply_counted_response(const EngineResponse& response,
                                                           bool follows_fence) {
   const OrderResponse& message = response.message;
+  // The previous day's orders are marked only at the end of their restatement.
+  const FenceReply* const paged_reply = ownership_.find_paged_reply(response.engine_id);
   if (follows_fence && message.outcome == Outcome::kExecuted &&
+      (paged_reply == nullptr || paged_reply->day_number == orders_.get_day_number()) &&
       orders_.find_order(message.order_id) != nullptr) {
     position_check_->add_execution(message);
   }
@@ -415,6 +417,21 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTi
     }
     ownership_.mark_fenced(engine_id);
     activate_if_complete();
+  }
+}
+
+void Account::on_paged_fence_reply(EngineId engine_id, const FenceReply& reply,
+                                   WallTime commit_time) {
+  if (ownership_.is_restated(engine_id)) {
+    return on_fence_reply(engine_id, reply, commit_time);
+  }
+  start_day(reply.day_number);
+  ownership_.add_paged_reply(engine_id, {reply, commit_time});
+}
+
+void Account::on_restatement_end(EngineId engine_id) {
+  if (const auto paged = ownership_.take_paged_reply(engine_id)) {
+    on_fence_reply(engine_id, paged->reply, paged->commit_time);
   }
 }
 

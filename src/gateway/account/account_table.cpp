@@ -168,6 +168,19 @@ void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime c
         }
         mark_changed(*account);
       },
+      [&](const PagedFenceReply& reply) {
+        if (Account* const account = find_by_epoch(reply.account_id, reply.epoch)) {
+          account->on_paged_fence_reply(engine_id, reply, commit_time);
+          mark_changed(*account);
+        }
+      },
+      [&](const RestatementEnd& end) {
+        engine.on_fence_answered(end.account_id);
+        if (Account* const account = find_by_epoch(end.account_id, end.epoch)) {
+          account->on_restatement_end(engine_id);
+          mark_changed(*account);
+        }
+      },
       [&](const DayReply& reply) { engine.on_day_reply(reply.day_number); },
       [&](const CredentialReply& reply) { engine.on_credential_reply(reply); },
       [&](const OrderIdReply& reply) { order_id_replies_.push_back(reply); },

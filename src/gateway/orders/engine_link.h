@@ -3,6 +3,7 @@
 #include <bitset>
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -30,7 +31,7 @@ struct PendingRequest {
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine
-/// gives in order.
+/// gives in order, apart from the end of a paged mass cancel.
 class EngineLink {
  public:
   EngineLink(const NodeContext& context, const ClockReading& now, EngineId engine_id,
@@ -157,14 +158,16 @@ class EngineLink {
       on_fence_answered(response.account_id);
       return std::nullopt;
     }
-    if (response.completed_request == MessageType{} || pending_requests_.empty()) {
+    if (response.completed_request == MessageType::kMassCancelRequest &&
+        response.outcome == Outcome::kIgnored && response.code != 0) [[unlikely]] {
+      return on_mass_cancel_progress(response);
+    }
+    if (pending_requests_.empty()) {
+      answer_time_ = now_.monotonic;  // A started mass cancel advances.
       return std::nullopt;
     }
-    const PendingRequest pending = pending_requests_.front();
-    pending_requests_.pop_front();
-    answer_time_ = now_.monotonic;
-    window_.on_request_answered(now_.monotonic);
-    return pending;
+    return response.completed_request == MessageType{} ? std::nullopt
+                                                       : std::optional{pop_pending_request()};
   }
 
   /// The checks of all later requests reflect the stream through `sequence`.
@@ -177,6 +180,7 @@ class EngineLink {
     const ChannelClient::Delivery delivery = channel_.on_datagram(datagram, now);
     if (delivery.is_reset) [[unlikely]] {
       pending_requests_.clear();
+      started_mass_cancels_.clear();
       window_ = {};
       fences_.clear();
       day_request_time_ = now;
@@ -232,6 +236,25 @@ class EngineLink {
     }
   }
 
+  PendingRequest pop_pending_request() {
+    const PendingRequest pending = pending_requests_.front();
+    pending_requests_.pop_front();
+    answer_time_ = now_.monotonic;
+    window_.on_request_answered(now_.monotonic);
+    return pending;
+  }
+
+  [[gnu::noinline]] std::optional<PendingRequest> on_mass_cancel_progress(
+      const OrderResponse& response) {
+    if (response.code == to_underlying(MassCancelProgress::kStarted)) {
+      started_mass_cancels_.emplace(response.account_id, pop_pending_request());
+      return std::nullopt;
+    }
+    const auto [first, last] = started_mass_cancels_.equal_range(response.account_id);
+    KESTREL_ASSERT(first != last, "account {} has no started mass cancel", response.account_id);
+    return started_mass_cancels_.extract(first).mapped();
+  }
+
   bool is_stamp_queued_ = false;
   std::uint32_t day_number_ = 0;  // That the engine has reported.
   std::uint32_t expected_day_number_ = 0;
@@ -248,7 +271,8 @@ class EngineLink {
   boost::circular_buffer<PendingRequest> pending_requests_{256};
   ChannelClient channel_;
   boost::unordered_flat_map<AccountId, Fences> fences_;
-  std::optional<MonotonicTime> credential_request_time_;  // Of the unanswered one.
+  std::multimap<AccountId, PendingRequest> started_mass_cancels_;  // See MassCancelProgress.
+  std::optional<MonotonicTime> credential_request_time_;           // Of the unanswered one.
   std::optional<MonotonicTime> answered_credential_request_time_;
   std::bitset<CredentialSequences::kClassCount> changed_credential_classes_;  // In that answer.
 };

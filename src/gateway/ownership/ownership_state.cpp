@@ -7,7 +7,8 @@ namespace kestrel::gateway {
 namespace {
 
 /// A Mass Cancel waits for every fence reply, because any engine may have seen its id. This long
-/// after the first reply, it goes ahead at the engines that have replied.
+/// after the first reply, it goes ahead at the engines that have replied, unless a paged
+/// restatement advances.
 constexpr Duration kFenceReplyTimeout = 250ms;
 
 /// The requests that precede a fence reply count as one burst, after the previous session's. If the
@@ -49,6 +50,22 @@ MonotonicTime OwnershipState::add_first_reply(EngineId engine_id, const FenceRep
              : now.monotonic;
 }
 
+std::optional<OwnershipState::PagedReply> OwnershipState::take_paged_reply(EngineId engine_id) {
+  const auto node = takeover_->paged_replies.extract(engine_id);
+  return node ? std::optional{node.mapped()} : std::nullopt;
+}
+
+const FenceReply* OwnershipState::find_paged_reply(EngineId engine_id) const {
+  const auto entry = takeover_->paged_replies.find(engine_id);
+  return entry == takeover_->paged_replies.end() ? nullptr : &entry->second.reply;
+}
+
+bool OwnershipState::has_reply(EngineId engine_id, Epoch epoch) const {
+  const FenceReply* const paged_reply = find_paged_reply(engine_id);
+  return !takeover_->unfenced_engines[to_underlying(engine_id)] ||
+         (paged_reply != nullptr && paged_reply->epoch == epoch);
+}
+
 // P1 and P2: no earlier owner can spend at any engine, and everything that it spent is counted.
 bool OwnershipState::activate_if_complete() {
   if (state_ != AccountState::kFencing || takeover_->unfenced_engines.any() || !has_ledger_) {
@@ -68,8 +85,10 @@ void OwnershipState::deactivate(AccountState state, Sequence ledger_sequence) {
 }
 
 bool OwnershipState::update_overdue_engines() {
-  return get_time() >= takeover_->overdue_time && !are_all_restated() &&
-         !std::exchange(takeover_->are_engines_overdue, true);
+  return get_time() >= takeover_->overdue_time &&
+         (takeover_->paged_replies.empty() ||
+          get_time() >= takeover_->progress_time + kFenceReplyTimeout) &&
+         !are_all_restated() && !std::exchange(takeover_->are_engines_overdue, true);
 }
 
 }  // namespace kestrel::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -22,6 +23,12 @@ enum class AccountState : std::uint8_t {
 /// How far one session has taken over one account: the grant, the fence replies and the ledger.
 class OwnershipState {
  public:
+  /// A fence reply that applies at the end of its restatement.
+  struct PagedReply {
+    FenceReply reply;
+    WallTime commit_time;
+  };
+
   explicit OwnershipState(const AccountContext& context);
 
   /// Fences every engine with the granted epoch of `request`.
@@ -33,6 +40,14 @@ class OwnershipState {
   void mark_fenced(EngineId engine_id) {
     takeover_->unfenced_engines.reset(to_underlying(engine_id));
   }
+  void add_paged_reply(EngineId engine_id, const PagedReply& reply) {
+    takeover_->paged_replies[engine_id] = reply;
+  }
+  [[nodiscard]] std::optional<PagedReply> take_paged_reply(EngineId engine_id);
+  [[nodiscard]] const FenceReply* find_paged_reply(EngineId engine_id) const;
+  /// Returns whether `engine_id` has replied to the current `epoch`, perhaps without all orders
+  /// yet.
+  [[nodiscard]] bool has_reply(EngineId engine_id, Epoch epoch) const;
   void on_ledger_loaded() { has_ledger_ = true; }
   void on_order_restated() { takeover_->progress_time = get_time(); }
   /// Returns true if the state has become kActive.
@@ -116,6 +131,7 @@ class OwnershipState {
     EngineSet unfenced_engines;
     EngineSet unrestated_engines = context.get_all_engines();
     std::vector<FenceReply> first_replies = std::vector<FenceReply>(context.engines.size());
+    std::map<EngineId, PagedReply> paged_replies;
     KillFence kill_fence;
   };
 
