@@ -14,9 +14,11 @@ constexpr Duration kLagTolerance = 25ms;
 constexpr int kLagRoundTripCount = 2;
 /// How long a slow leader refuses proposals for a backup to get its whole log, plus a round trip.
 constexpr Duration kMaxYieldTime = 1s;
-/// After this time and two heartbeat intervals without an ack, the backups' timeouts start to run.
-/// Only they can tell a leader that receives nothing from their own stall.
-constexpr Duration kAckSilenceTimeout = 200ms;
+/// After this time and two heartbeat intervals without two consecutive acks, the backups' timeouts
+/// start to run. Only they can tell a leader that receives nothing from their own stall.
+constexpr Duration kAckLossTimeout = 200ms;
+/// So they do after this many heartbeat intervals without any ack, once acks have arrived.
+constexpr int kMaxSilentHeartbeatCount = 3;
 /// A candidate waits four leader timeouts, for its own sync and then a voter's.
 constexpr int kMaxSyncTimeoutFactor = 2;
 
@@ -153,6 +155,14 @@ void Leader::update_commit_index() {
   }
 }
 
+bool Leader::are_acks_missing() const {
+  const Duration interval = group_.config.heartbeat_interval;
+  const Duration silence_time =
+      std::min(senders_[0].get_silence_time(), senders_[1].get_silence_time());
+  return group_.active_time - last_ack_time_ >= kAckLossTimeout + 2 * interval ||
+         (silence_time >= kMaxSilentHeartbeatCount * interval && get_confirmed_time() != LogTime{});
+}
+
 void Leader::poll() {
   handover_.poll(group_.active_time, log_.get_last_index());
   check_own_speed();
@@ -161,8 +171,7 @@ void Leader::poll() {
   }
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
-  const bool is_unanswered = group_.active_time - last_ack_time_ >=
-                             kAckSilenceTimeout + 2 * group_.config.heartbeat_interval;
+  const bool is_unanswered = are_acks_missing();
   for (std::size_t number = 0; number < senders_.size(); ++number) {
     senders_[number].poll(responding_backup_ == number || !is_committing,
                           slowness_.is_link_suspect(group_.active_time), is_unanswered);

@@ -63,6 +63,7 @@ class Leader {
   }
   [[nodiscard]] bool can_backups_sync_a_view() const;
   [[nodiscard]] bool are_backups_serving() const;
+  [[nodiscard]] bool are_acks_missing() const;
   void offer_handover(std::uint8_t peer_index, const Ack& ack);
   void check_own_speed();
   [[nodiscard]] std::uint8_t select_responder();

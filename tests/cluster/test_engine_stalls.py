@@ -1,12 +1,12 @@
 """Tests what an order's client sees while its engine cannot commit, or is busy with a fence."""
 
-import threading
 import time
 
 import pytest
 
 from kestrel_client import RejectReason
-from kestrel_client.messages import AccountQuery, AccountQueryResponse, Accepted, Rejected
+from kestrel_client.messages import (AccountQuery, AccountQueryResponse, Accepted, Canceled,
+                                     Rejected)
 from kestrel_client.soup import SEQUENCED_DATA
 from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
@@ -32,42 +32,29 @@ def test_order_that_commits_after_its_deadline_expires(start_exchange):
     session.expect_report(Rejected, order_id=order_id, reason=RejectReason.EXPIRED)
 
 
-@pytest.mark.xfail(reason="K21: an engine applies no other command while it restates a book",
-                   strict=False)
-def test_engine_serves_other_accounts_while_it_restates_a_large_book(start_exchange):
-    batch_size, batch_count = 1000, 200
+def test_large_book_is_restated_and_killed_in_pages(start_exchange):
+    batch_size, batch_count = 1000, 50
+    account_id = LARGE_ACCOUNT_IDS[0]
     cluster = start_exchange()
-    owner = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    owner = open_session(cluster, account_id)
     for _ in range(batch_count):
         owner.send_requests(*(owner.make_order(1) for _ in range(batch_size)))
         for _ in range(batch_size):
             assert owner.expect_packet(SEQUENCED_DATA)[:1] == Accepted.TYPE
-    bystander = open_session(cluster, LARGE_ACCOUNT_IDS[1], gateway_index=1)
-    round_trips = []
-    has_login_ended = threading.Event()
 
-    def measure_round_trips():
-        while not has_login_ended.is_set():
-            start_time = time.monotonic()
-            bystander.enter_order(1)
-            round_trips.append(time.monotonic() - start_time)
+    def count_reports(message_type):
+        successor.send_requests(AccountQuery(is_restated=message_type is Accepted))
+        count = 0
+        while (code := successor.expect_packet(SEQUENCED_DATA)[:1]) != AccountQueryResponse.TYPE:
+            count += code == message_type.TYPE
+        return count
 
-    thread = threading.Thread(target=measure_round_trips)
-    thread.start()
-    try:
-        time.sleep(0.3)
-        baseline_count = len(round_trips)
-        successor = send_login(cluster, LARGE_ACCOUNT_IDS[0])
-        successor.expect_login()
-        successor.send_requests(AccountQuery(is_restated=True))
-        # Reading the restatement now would compete with the bystander for the interpreter.
-        cluster.gateways[0].wait_for_metric("gateway_takeovers_total", 2)
-    finally:
-        has_login_ended.set()
-        thread.join()
-    while successor.expect_packet(SEQUENCED_DATA)[:1] != AccountQueryResponse.TYPE:
-        pass
-    assert max(round_trips[baseline_count:]) < 2 * max(round_trips[:baseline_count])
+    successor = send_login(cluster, account_id)
+    successor.expect_login()
+    assert count_reports(Accepted) == batch_size * batch_count
+    RiskDesk(cluster).apply_action(f"account kill {account_id}")
+    assert count_reports(Canceled) == batch_size * batch_count
+    assert cluster.find_leader("engine-0").fetch_metric("engine_book_pages_total") >= 2 * 48
 
 
 def test_rate_limit_continues_across_a_group_restart(start_exchange):

@@ -86,6 +86,12 @@ TEST_F(FailoverTest, LeaderThatReceivesNothingResigns) {
   EXPECT_THAT(get_states(), ElementsAre("electing", "leader", "backup"));
 }
 
+TEST_F(FailoverTest, LeaderThatReceivesNothingIsReplacedSoonAfterOneTimeout) {
+  hosts[0].input_loss_probability = 1;
+  run_for(config.replication.leader_timeout + 8 * config.replication.heartbeat_interval);
+  EXPECT_TRUE(get_replica(1).is_leader());
+}
+
 /// With the settings of `cluster init`, four leader timeouts exceed an order's deadline.
 class LongTimeoutFailoverTest : public RunningGroupTest {
  protected:

@@ -1,0 +1,33 @@
+# Large books are restated and canceled in pages
+
+## Problem
+
+A fence, kill, close or mass cancel was one command, and [slices](engine-slices.md) let only replication run within it. In `huge-books`
+on `pinned`, a bystander's order waited up to 425 ms ([K21](bugs/K21.md)): for the engine, and then behind the burst in its gateway's channel.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A second, slower lane in the channel | Not built. The engine's own walk takes 60 ms for 250,000 orders |
+| Restate first and fence last, like a live migration | Not built. The old owner keeps changing what was sent |
+| Send the counters of the last page's position | Wrong. An execution between two pages is reported live and again from the stream |
+| Skip dead makers inside the matcher | Not built. Post-only, minimum quantity, collars and volatility bands each read the book, and a request's last response must be its own account's |
+| **Jobs, which a request settles before it is applied** | Chosen. The matcher is unchanged, and an order pays one branch while no job exists |
+
+## Design
+
+An account's orders are listed by reference, so a cancel is one bound, and a restatement a bound, a cursor and the few orders that were
+reached early. Before an Enter or Replace, the engine walks the makers that it can meet, and applies their accounts' jobs. The simulator's
+model engine still does everything at once, and half of the seeds have pages of one order, so every seed compares the two.
+
+- A page is a timer entry. It fills the gateway's channel to 1,536 unconfirmed messages, and the gateway confirms 768 at once. Without
+  confirmations a job still does 100,000 orders a second, so a dead gateway delays no kill for long.
+- Cancels belong to the old owner, so a later fence waits behind them. It makes requests stale from its own position, and a newer
+  login refuses a waiting one. No gateway therefore sees a restatement that breaks off.
+- Answers pair with requests by their order, so a paged mass cancel is answered twice.
+
+## What still takes one step
+
+A mass cancel with a filter, a band or a halt that cancels, and any book during an auction's cross. So does the rest of a job when such a
+command, a change of the market, or a request behind a waiting fence arrives. Many books of under 1,024 orders are also one step together.
