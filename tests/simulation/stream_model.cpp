@@ -66,8 +66,8 @@ void StreamModel::on_risk_event(const StreamEvent& event) {
   }
 }
 
-std::int64_t StreamModel::sum_credit(FirmId firm_id) const {
-  std::int64_t credit = 0;
+CreditSum StreamModel::sum_credit(FirmId firm_id) const {
+  CreditSum credit = 0;  // Three unmeasured accounts exceed 64 bits.
   for (const auto& [account_id, account] : truth_.accounts) {
     credit += account.get_ledger().firm_id == firm_id ? account.get_credit() : 0;
   }
@@ -77,11 +77,12 @@ std::int64_t StreamModel::sum_credit(FirmId firm_id) const {
 // A credit move first ends its donor's retention, so that event does not lower the bound.
 void StreamModel::check_firm_limits(const StreamEvent& event) {
   for (const Firm& firm : truth_.firms | std::views::drop(1)) {
-    const std::int64_t credit = sum_credit(firm.id);
-    std::int64_t& previous_credit = firm_credits_.try_emplace(firm.id, credit).first->second;
-    checks_.require(firm.limit == Money{} || credit <= std::max(firm.limit.units, previous_credit),
-                    Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}",
-                    event.sequence, firm.id, credit, firm.limit.units);
+    const CreditSum credit = sum_credit(firm.id);
+    CreditSum& previous_credit = firm_credits_.try_emplace(firm.id, credit).first->second;
+    checks_.require(
+        firm.limit == Money{} || credit <= std::max<CreditSum>(firm.limit.units, previous_credit),
+        Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}", event.sequence,
+        firm.id, credit, firm.limit.units);
     previous_credit =
         event.type == EventType::kCreditRetained ? std::max(previous_credit, credit) : credit;
   }

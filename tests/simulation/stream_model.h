@@ -6,6 +6,8 @@
 
 namespace kestrel::simulation {
 
+__extension__ using CreditSum = __int128;
+
 /// Checks each committed stream event against the model engines, and derives the true ledgers.
 class StreamModel {
  public:
@@ -19,7 +21,7 @@ class StreamModel {
   void on_risk_event(const StreamEvent& event);
   /// Returns a copy of the account's ledger, which holds from `event` on.
   static TrueLedger& append_ledger(TrueAccount& account, const StreamEvent& event);
-  [[nodiscard]] std::int64_t sum_credit(FirmId firm_id) const;
+  [[nodiscard]] CreditSum sum_credit(FirmId firm_id) const;
   void check_firm_limits(const StreamEvent& event);
   void on_account_event(const StreamEvent& event, TrueAccount& account, TrueLedger& ledger);
   void on_trade_report(const StreamEvent& event, TrueLedger& ledger);
@@ -32,8 +34,8 @@ class StreamModel {
   GroundTruth& truth_;
   const Checks& checks_;
   std::set<RequestId> transfer_ids_;
-  std::optional<CreditMove> unfinished_move_;    // Its deposit is the next event.
-  std::map<FirmId, std::int64_t> firm_credits_;  // After the last whole action.
+  std::optional<CreditMove> unfinished_move_;  // Its deposit is the next event.
+  std::map<FirmId, CreditSum> firm_credits_;   // After the last whole action.
 };
 
 }  // namespace kestrel::simulation

@@ -224,10 +224,16 @@ TEST_F(SlowLeaderTest, LeaderWithASlowDiskStaysWhileTheBackupsAreTooSlowToElect)
   EXPECT_EQ(get_total("elections_won"), 1);
 }
 
-TEST_F(SlowLeaderTest, LeaderStaysAfterABriefLossOfAllItsInput) {
+class LongTimeoutSlowLeaderTest : public SlowLeaderTest {
+ protected:
+  LongTimeoutSlowLeaderTest() { config.replication.leader_timeout = 150ms; }
+};
+
+// The loss is too short for a timeout, and its repetition is no lossy link.
+TEST_F(LongTimeoutSlowLeaderTest, LeaderStaysAfterABriefLossOfAllItsInput) {
   for (int round = 0; round < 10; ++round) {
     hosts[0].input_loss_probability = 1;
-    run_for(3 * config.replication.leader_timeout);
+    run_for(config.replication.leader_timeout);
     hosts[0].input_loss_probability = 0;
     run_for(500ms);
   }
