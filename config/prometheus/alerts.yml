@@ -171,6 +171,7 @@ groups:
         expr: >-
           kestrel_feed_incomplete_messages > 0
           or increase(kestrel_feed_send_errors_total[1m]) > 0
+          or increase(kestrel_feed_background_send_errors_total[1m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

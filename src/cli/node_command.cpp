@@ -80,7 +80,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
           [&] { return feed::FeedService::start(runtime); });
       if (service) {
         feed_service = std::move(*service);
-        node->set_feed_sink(feed_service->get_sink(), runtime.get_context().metrics);
+        node->set_feed_sink(*feed_service, runtime.get_context(), runtime.get_deployment().feed);
       } else {
         spdlog::error("this replica runs without a feed: {}", service.error().message);
       }

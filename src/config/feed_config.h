@@ -16,12 +16,12 @@ struct NodeConfig;
 /// Which replicas of an engine send its feed. kAll hides a failover and the loss of one path from
 /// the subscribers. It is off because it triples their input; turn it on where they can take that.
 /// See journal/market-data.md.
-enum class FeedPublisher : std::uint8_t { kResponder, kAll };
+enum class FeedPublisher : std::uint8_t { kStandby, kAll };
 
 /// The market data feed. No node needs another's values.
 struct FeedConfig {
   bool is_enabled = true;
-  FeedPublisher publisher = FeedPublisher::kResponder;
+  FeedPublisher publisher = FeedPublisher::kStandby;
   /// "ADDRESS:PORT", separated by commas. Engine N adds N to each port. Empty means multicast_group
   /// on the loopback interface.
   std::string destinations;
@@ -31,7 +31,7 @@ struct FeedConfig {
   std::string subscriber_networks;
   std::uint32_t requests_per_second = 20'000;  // For each source address.
   std::uint64_t retention_bytes = std::uint64_t{64} << 30;
-  Duration poll_interval = 50us;  // Of the publishing thread, unless it is idle.
+  Duration batch_interval = 25us;  // The standby's least time between two batches of packets.
 
   [[nodiscard]] bool is_local() const {
     return destinations.find_first_not_of(", ") == std::string::npos;

@@ -109,13 +109,13 @@ Settings bind_cluster_settings(Deployment& deployment) {
                    kMaxEventCount),
 
       bind_setting("feed.enabled", feed.is_enabled),
-      bind_enum("feed.publisher", feed.publisher, {"responder", "all"}),
+      bind_enum("feed.publisher", feed.publisher, {"standby", "all"}),
       bind_setting("feed.destinations", feed.destinations),
       bind_setting("feed.multicast_ttl", feed.multicast_ttl, 0, UINT8_MAX),
       bind_setting("feed.subscriber_networks", feed.subscriber_networks),
       bind_setting("feed.requests_per_second", feed.requests_per_second, 10, 1'000'000),
       bind_setting("feed.retention_bytes", feed.retention_bytes, 1 << 20, kMaxBytes),
-      bind_setting("feed.poll_interval", feed.poll_interval),
+      bind_setting("feed.batch_interval", feed.batch_interval),
 
       bind_setting("record.enabled", deployment.record.is_enabled),
       bind_setting("record.quota_bytes", deployment.record.quota_bytes, 1 << 16, kMaxBytes),

@@ -82,6 +82,7 @@ void FeedWriter::write_image(std::span<const Order* const> orders) {
 
 void FeedWriter::discard_records(std::size_t size) {
   begin_ += size;
+  taken_size_ -= std::min(taken_size_, size);
   if (begin_ == end_) {
     begin_ = end_ = 0;
     if (buffer_.size() > kMaxKeptBufferSize) [[unlikely]] {

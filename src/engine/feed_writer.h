@@ -103,6 +103,10 @@ class FeedWriter {
   [[nodiscard]] std::size_t get_image_size() const { return image_size_; }
   [[nodiscard]] bool is_recording() const { return is_recording_; }
   [[nodiscard]] Bytes get_records() const { return {buffer_.data() + begin_, end_ - begin_}; }
+  /// Returns the end of get_records that no earlier call has returned.
+  [[nodiscard]] Bytes take_new_records() {
+    return get_records().subspan(std::exchange(taken_size_, end_ - begin_));
+  }
   void discard_records(std::size_t size);
 
   [[nodiscard]] bool is_empty() const { return !has_session() && !has_added_instruments_; }
@@ -188,6 +192,7 @@ class FeedWriter {
   ByteBuffer buffer_;  // The records are those from `begin_` to `end_`.
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  std::size_t taken_size_ = 0;  // From `begin_`.
   std::size_t image_size_ = 0;  // Of the last one.
 };
 

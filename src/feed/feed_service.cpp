@@ -41,14 +41,12 @@ void wait_for_stop(const std::stop_token& stop_token, Duration timeout) {
 
 Result<std::unique_ptr<FeedService>> FeedService::start(NodeRuntime& runtime) {
   std::unique_ptr<FeedService> service{new FeedService{runtime}};
+  KESTREL_RETURN_IF_ERROR(
+      service->sender_.open_send_socket(runtime.get_deployment(), runtime.get_node_config()));
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&]() -> Result<> {
     auto server = ServingThread::start(runtime.get_context(), runtime.get_deployment());
     KESTREL_RETURN_IF_ERROR(server);
     service->server_ = std::move(*server);
-    auto publisher =
-        PublishingThread::start(runtime.get_context(), runtime.get_deployment(), *service->server_);
-    KESTREL_RETURN_IF_ERROR(publisher);
-    service->publisher_ = std::move(*publisher);
     service->maintenance_thread_ =
         std::jthread{std::bind_front(&FeedService::run_maintenance, service.get())};
     ::pthread_setname_np(service->maintenance_thread_.native_handle(), "feed-repair");
@@ -61,21 +59,21 @@ Result<std::unique_ptr<FeedService>> FeedService::start(NodeRuntime& runtime) {
 void FeedService::add_routes(HttpRouter& router) {
   const auto add_query = [&](const char* path, auto answer) {
     const auto handler = [this, answer](const ReceivedRequest& request) {
-      return server_->access_store([&](FeedStore& store, ReplicaRole role) {
-        return role != ReplicaRole::kUnavailable && store.has_book()
+      return server_->access_store([&](FeedStore& store, FeedRole role) {
+        return role.is_serving && store.has_book()
                    ? answer(request, store, role)
                    : make_error_response(409, "the replica's feed is not current");
       });
     };
     router.add_route("GET", path, {.handler = handler, .pool = &kQueryPool});
   };
-  add_query(kFeedStatusPath, [this](const ReceivedRequest&, FeedStore& store, ReplicaRole role) {
+  add_query(kFeedStatusPath, [this](const ReceivedRequest&, FeedStore& store, FeedRole role) {
     return describe_status(store, role);
   });
-  add_query(kFeedPricesPath, [](const ReceivedRequest&, FeedStore& store, ReplicaRole) {
+  add_query(kFeedPricesPath, [](const ReceivedRequest&, FeedStore& store, FeedRole) {
     return make_response(describe_prices(store.get_book()));
   });
-  add_query(kFeedDepthPath, [](const ReceivedRequest& request, FeedStore& store, ReplicaRole) {
+  add_query(kFeedDepthPath, [](const ReceivedRequest& request, FeedStore& store, FeedRole) {
     const MarketBook& book = store.get_book();
     const BookInstrument* const instrument =
         book.find_instrument(request.get_query_value("symbol"));
@@ -84,7 +82,7 @@ void FeedService::add_routes(HttpRouter& router) {
                : make_response(describe_depth(book, *instrument, get_number(request, "levels")));
   });
   const auto export_chunk = [this](const ReceivedRequest& request) {
-    const ByteBuffer bytes = server_->access_store([&](FeedStore& store, ReplicaRole) {
+    const ByteBuffer bytes = server_->access_store([&](FeedStore& store, FeedRole) {
       return store.export_chunk({get_number(request, "day"), get_number(request, "message")});
     });
     return HttpResponse{.body = {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
@@ -93,20 +91,20 @@ void FeedService::add_routes(HttpRouter& router) {
   router.add_route("GET", kFeedChunkPath, {.handler = export_chunk, .pool = &kChunkPool});
 }
 
-HttpResponse FeedService::describe_status(FeedStore& store, ReplicaRole role) const {
+HttpResponse FeedService::describe_status(FeedStore& store, FeedRole role) const {
   const FeedPosition next = store.get_next_position();
   std::vector<std::string> destinations;
-  std::ranges::transform(publisher_->get_destinations(), std::back_inserter(destinations),
+  std::ranges::transform(sender_.get_destinations(), std::back_inserter(destinations),
                          format_socket_address);
   return make_response(
       {{"session", trim_text(store.get_session(next.day_number))},
        {"first_message_number", store.find_first_complete_number()},
        {"next_message_number", next.message_number},
        {"destinations", destinations},
-       {"interface_address", publisher_->get_interface_address()},
+       {"interface_address", sender_.get_interface_address()},
        {"request_address", format_socket_address(server_->get_request_address())},
        {"snapshot_address", format_socket_address(server_->get_snapshot_address())},
-       {"is_responder", role == ReplicaRole::kResponder}});
+       {"is_responder", role.is_responder}});
 }
 
 void FeedService::run_maintenance(const std::stop_token& stop_token) {
@@ -121,7 +119,7 @@ void FeedService::limit_archive_size() {
   std::error_code error;
   const std::uint64_t free_size =
       std::filesystem::space(runtime_.get_node_config().data_directory, error).available;
-  server_->access_store([&](FeedStore& store, ReplicaRole) {
+  server_->access_store([&](FeedStore& store, FeedRole) {
     Archive& archive = store.get_archive();
     if (!error) {
       archive.set_max_size(std::min(
@@ -136,7 +134,7 @@ bool FeedService::repair_archive(const std::stop_token& stop_token) {
   ArchiveRepair repair;
   std::optional<Deployment> deployment;
   while (const auto request = server_->access_store(
-             [&](FeedStore& store, ReplicaRole) { return repair.find_request(store); })) {
+             [&](FeedStore& store, FeedRole) { return repair.find_request(store); })) {
     if (stop_token.stop_requested()) {
       return false;
     }
@@ -154,13 +152,13 @@ bool FeedService::repair_archive(const std::stop_token& stop_token) {
         peer == nullptr
             ? ""
             : send_node_request(*deployment, *peer, {"GET", target}, kPeerTimeout).value_or("");
-    server_->access_store([&](FeedStore& store, ReplicaRole) {
+    server_->access_store([&](FeedStore& store, FeedRole) {
       repair.on_reply(store, *request, std::as_bytes(std::span{reply}));
       return true;
     });
     wait_for_stop(stop_token, kChunkInterval);
   }
-  return !deployment || server_->access_store([](FeedStore& store, ReplicaRole) {
+  return !deployment || server_->access_store([](FeedStore& store, FeedRole) {
     std::ignore = store.get_archive().request_sync();
     return !store.find_hole(1);
   });

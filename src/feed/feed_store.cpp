@@ -34,6 +34,15 @@ void FeedStore::add_records(Bytes records) {
   }
 }
 
+void FeedStore::relay_records(Bytes records, MoldPublisher& publisher, bool should_publish) {
+  add_records(records);
+  if (should_publish) {
+    publisher.add_records(records);
+  } else {
+    publisher.skip_records(has_book() ? next_ : FeedPosition{});
+  }
+}
+
 std::size_t FeedStore::apply_messages(Bytes& records, std::size_t max_count) {
   Bytes unread = records;
   Bytes ahead = records;

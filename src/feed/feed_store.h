@@ -5,7 +5,7 @@
 #include "client/market_book.h"
 #include "core/node_context.h"
 #include "feed/archive.h"
-#include "wire/feed_packets.h"
+#include "wire/mold_publisher.h"
 
 namespace kestrel::feed {
 
@@ -17,6 +17,8 @@ class FeedStore {
 
   /// `records` holds whole blocks. The first of all starts an image.
   void add_records(Bytes records);
+  /// Likewise, and passes them to `publisher` if `should_publish`.
+  void relay_records(Bytes records, MoldPublisher& publisher, bool should_publish);
   void poll(MonotonicTime now);
 
   /// False before the first session, and within an image.

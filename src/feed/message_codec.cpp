@@ -3,6 +3,7 @@
 #define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_c_literalCompressionMode.
 #include <zstd.h>
 
+#include <bit>
 #include <memory>
 
 #include "wire/feed_records.h"
@@ -92,8 +93,8 @@ class Encoder {
  public:
   /// No column grows by more than its message, and two varints.
   explicit Encoder(std::size_t input_size)
-      : capacity_{2 * input_size + kMaxVarintSize},
-        memory_{std::make_unique_for_overwrite<std::uint8_t[]>(kColumnCount * capacity_)} {
+      : capacity_{std::bit_ceil(2 * input_size + kMaxVarintSize) + kColumnSkew},
+        memory_{reserve_memory(kColumnCount * capacity_)} {
     for (std::size_t column = 0; column < kColumnCount; ++column) {
       ends_[column] = &memory_[column * capacity_];
     }
@@ -126,6 +127,19 @@ class Encoder {
   }
 
  private:
+  static constexpr std::size_t kColumnSkew = 320;  // Spreads the columns over the cache's sets.
+
+  /// Few of its pages are touched. Each new allocation would touch others, and the process's
+  /// memory would grow until it has them all.
+  static std::uint8_t* reserve_memory(std::size_t size) {
+    thread_local std::unique_ptr<std::uint8_t[]> memory;
+    thread_local std::size_t memory_size = 0;
+    if (size > memory_size) {
+      memory = std::make_unique_for_overwrite<std::uint8_t[]>(memory_size = size);
+    }
+    return memory.get();
+  }
+
   template <typename Message>
   bool try_add_fields(const Message& message) {
     std::uint8_t type = Message::kType;
@@ -166,7 +180,7 @@ class Encoder {
   }
 
   std::size_t capacity_;
-  std::unique_ptr<std::uint8_t[]> memory_;
+  std::uint8_t* memory_;
   std::array<std::uint8_t*, kColumnCount> ends_{};
   Predictor last_;
 };
@@ -300,8 +314,8 @@ ByteBuffer compress_messages(Bytes blocks) {
     KESTREL_ASSERT(!message.empty(), "{} bytes are no whole block", blocks.size());
     encoder.add_message(message);
   }
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(),
-                                                                     ZSTD_freeCCtx};
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx};
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
   ByteBuffer output;

@@ -9,10 +9,9 @@ namespace kestrel::feed {
 namespace {
 
 constexpr int kNiceIncrement = 5;
-constexpr std::size_t kMaxQueuedSize = 128 << 20;
-constexpr std::size_t kMaxKeptCapacity = 4 << 20;
 constexpr int kMessageNumberBitCount = 40;
-constexpr Duration kBusyInterval = 4ms;
+constexpr Duration kPublishingInterval = 200us;
+constexpr Duration kBusyInterval = 8ms;
 constexpr Duration kIdleInterval = 1s;
 /// After so many datagrams or connection events the thread pauses, which bounds a flood's cost.
 constexpr int kMaxInputCount = 128;
@@ -47,8 +46,13 @@ Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& c
   const NodeConfig& node = *deployment.find_node(context.node_id);
   auto wakeup = WakeupEvent::open();
   KESTREL_RETURN_IF_ERROR(wakeup);
-  std::unique_ptr<ServingThread> result{new ServingThread{std::move(*wakeup), context.metrics}};
+  std::unique_ptr<ServingThread> result{
+      new ServingThread{std::move(*wakeup), context.metrics, node.idle_mode == IdleMode::kSleep}};
   KESTREL_RETURN_IF_ERROR(result->open_ports(deployment, node, context.metrics));
+  PacketSender& sender = result->sender_;
+  KESTREL_RETURN_IF_ERROR(sender.open_send_socket(deployment, node));
+  result->publisher_.emplace(context, std::bind_front(&PacketSender::send_packet, &sender),
+                             sender.get_max_packet_size());
   auto disk = open_posix_disk(node.data_directory / "feed", {});
   KESTREL_RETURN_IF_ERROR(disk);
   result->disk_ = std::move(*disk);
@@ -63,8 +67,11 @@ Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& c
   return result;
 }
 
-ServingThread::ServingThread(WakeupEvent wakeup, Metrics& metrics)
-    : wakeup_{std::move(wakeup)},
+ServingThread::ServingThread(WakeupEvent wakeup, Metrics& metrics, bool can_sleep)
+    : can_sleep_{can_sleep},
+      wakeup_{std::move(wakeup)},
+      queue_{can_sleep},
+      sender_{metrics, /*is_background=*/true},
       refused_count_{metrics, "feed_refused_requests_total",
                      "Retransmission requests from outside feed.subscriber_networks"} {}
 
@@ -91,16 +98,16 @@ Result<> ServingThread::open_ports(const Deployment& deployment, const NodeConfi
   return {};
 }
 
-void ServingThread::queue_records(Bytes records, ReplicaRole role) {
-  const std::scoped_lock lock{queue_mutex_};
-  append_bytes(queued_records_, records);
-  queued_role_ = role;
-  if (queued_records_.size() >= kMaxQueuedSize) {
-    is_full_ = true;
+std::size_t ServingThread::queue_records(Bytes records, FeedRole role) {
+  const bool is_new_role = queued_role_.load(std::memory_order_relaxed) != role;
+  if (is_new_role) [[unlikely]] {
+    queued_role_ = role;
   }
-  if (!records.empty() && std::exchange(is_idle_, false)) {
+  const std::size_t size = queue_.push_records(records);
+  if (can_sleep_ && (queue_.take_wakeup_request() || is_new_role)) {
     wakeup_.signal();
   }
+  return size;
 }
 
 FeedPosition ServingThread::get_synced_position() const {
@@ -120,38 +127,34 @@ void ServingThread::run_thread(const std::stop_token& stop_token) {
         ++input_count % (kMaxInputCount / 8) == 0) {
       should_pause = true;
     }
-    snapshots_->poll(is_current(), now);
+    snapshots_->poll(role_.is_serving, now);
     store_->poll(now);
     const FeedPosition synced = store_->get_synced_position();
     synced_position_ = synced.day_number << kMessageNumberBitCount | synced.message_number;
-    is_busy = is_busy || snapshots_->has_clients() || store_->get_archive().has_work();
+    // After a batch more are likely, and the timer spares the event loop a system call for each.
+    is_busy = is_busy || !can_sleep_ || snapshots_->has_clients() ||
+              store_->get_archive().has_work() || !queue_.request_wakeup();
+    const Duration busy_interval = role_.should_sink_publish ? kPublishingInterval : kBusyInterval;
+    const MonotonicTime deadline =
+        std::min(now + (is_busy ? busy_interval : kIdleInterval), publisher_->get_deadline());
     lock.unlock();
-    if (!is_busy) {
-      const std::scoped_lock queue_lock{queue_mutex_};
-      is_idle_ = queued_records_.empty();
-      is_busy = !is_idle_;
-    }
     if (should_pause) {
       std::this_thread::sleep_for(kInputPause);
     }
-    wakeup_.wait_until(now + (is_busy ? kBusyInterval : kIdleInterval), socket_.get(),
-                       tcp_server_->get_descriptor());
+    wakeup_.wait_until(deadline, socket_.get(), tcp_server_->get_descriptor());
+    queue_.cancel_wakeup();
   }
 }
 
 bool ServingThread::take_records() {
-  records_.clear();
-  if (records_.capacity() > kMaxKeptCapacity) {
-    records_.shrink_to_fit();
-  }
-  {
-    const std::scoped_lock lock{queue_mutex_};
-    records_.swap(queued_records_);
-    role_ = queued_role_;
-    is_full_ = false;
-  }
-  store_->add_records(records_);
-  return !records_.empty();
+  role_ = queued_role_;
+  const auto relay_records = [this](Bytes records) {
+    store_->relay_records(records, *publisher_, role_.should_sink_publish);
+  };
+  relay_records({});  // The role may have changed.
+  const bool has_records = queue_.pop_records(relay_records);
+  publisher_->flush(std::chrono::steady_clock::now());
+  return has_records;
 }
 
 bool ServingThread::answer_requests(MonotonicTime now) {
@@ -171,7 +174,7 @@ bool ServingThread::answer_requests(MonotonicTime now) {
       continue;
     }
     const Bytes reply =
-        requests_->answer_request(Bytes{request}.first(size), address, is_current(), now);
+        requests_->answer_request(Bytes{request}.first(size), address, role_.is_serving, now);
     if (!reply.empty()) {
       ::sendto(socket_.get(), reply.data(), reply.size(), 0, source.get_pointer(), source_size);
     }

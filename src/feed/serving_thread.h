@@ -4,30 +4,34 @@
 #include <thread>
 
 #include "config/deployment.h"
+#include "feed/packet_sender.h"
+#include "feed/record_queue.h"
 #include "feed/request_server.h"
 #include "feed/snapshot_server.h"
 #include "feed/wakeup_event.h"
 #include "io/tcp_server.h"
+#include "wire/mold_publisher.h"
 
 namespace kestrel::feed {
 
-/// Owns a replica's FeedStore, and serves its request and snapshot ports. It runs at a low
-/// priority, so that subscribers cannot take the CPU from the threads that write the log.
+/// Owns a replica's FeedStore, serves its request and snapshot ports, and publishes for a replica
+/// whose event loop orders wait for. It runs at a low priority, so that subscribers cannot take the
+/// CPU from the threads that write the log.
 class ServingThread {
  public:
   [[nodiscard]] static Result<std::unique_ptr<ServingThread>> start(const NodeContext& context,
                                                                     const Deployment& deployment);
   ~ServingThread();
 
+  /// For the event loop; see FeedSink::write_records.
+  [[nodiscard]] std::size_t queue_records(Bytes records, FeedRole role);
+
   // Any thread may call these. They never wait for the store.
-  void queue_records(Bytes records, ReplicaRole role);
-  /// While it is true, the caller should queue nothing.
-  [[nodiscard]] bool is_full() const { return is_full_; }
   [[nodiscard]] FeedPosition get_synced_position() const;
   [[nodiscard]] SocketAddress get_request_address() const { return get_local_address(socket_); }
   [[nodiscard]] SocketAddress get_snapshot_address() const { return tcp_server_->get_address(); }
 
-  /// Returns `function(FeedStore&, ReplicaRole)`, for which the store has every queued record.
+  /// Returns `function(FeedStore&, FeedRole)`, for which the store has every queued record.
   auto access_store(auto function) {
     const std::scoped_lock lock{store_mutex_};
     take_records();
@@ -39,7 +43,7 @@ class ServingThread {
   }
 
  private:
-  ServingThread(WakeupEvent wakeup, Metrics& metrics);
+  ServingThread(WakeupEvent wakeup, Metrics& metrics, bool can_sleep);
 
   [[nodiscard]] Result<> open_ports(const Deployment& deployment, const NodeConfig& node,
                                     Metrics& metrics);
@@ -49,23 +53,20 @@ class ServingThread {
   /// Returns false if it has left requests unread.
   bool answer_requests(MonotonicTime now);
   [[nodiscard]] bool is_allowed(std::uint32_t address) const;
-  [[nodiscard]] bool is_current() const { return role_ != ReplicaRole::kUnavailable; }
 
+  bool can_sleep_;  // The event loop then wakes the thread, with a system call.
   WakeupEvent wakeup_;
   std::vector<AddressRange> networks_;
   FileDescriptor socket_;
   std::unique_ptr<TcpServer> tcp_server_;
   std::atomic<std::uint64_t> synced_position_{1};  // The day, and then the message number.
-  std::atomic<bool> is_full_{false};
-
-  std::mutex queue_mutex_;  // Guards the next three members.
-  ByteBuffer queued_records_;
-  ReplicaRole queued_role_ = ReplicaRole::kUnavailable;
-  bool is_idle_ = false;
+  std::atomic<FeedRole> queued_role_{};
+  RecordQueue queue_;  // Its consumer holds `store_mutex_`.
 
   std::mutex store_mutex_;  // Guards the remaining members.
-  ByteBuffer records_;
-  ReplicaRole role_ = ReplicaRole::kUnavailable;
+  FeedRole role_;
+  PacketSender sender_;
+  std::optional<MoldPublisher> publisher_;
   std::unique_ptr<Disk> disk_;
   std::optional<FeedStore> store_;
   std::optional<RequestServer> requests_;

@@ -187,6 +187,7 @@ std::uint8_t Leader::select_responder() {
   const auto is_fit = [tolerance](const BackupSender& sender) {
     return sender.get_readiness().can_respond && sender.get_lag_time() < tolerance;
   };
+  has_standby_ = std::ranges::all_of(senders_, is_fit);
   const auto backup_number = responder_selector_.select_backup(
       {is_fit(senders_[0]), is_fit(senders_[1])}, group_.active_time);
   if (backup_number != responding_backup_) {

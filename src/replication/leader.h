@@ -49,6 +49,8 @@ class Leader {
                     senders_[1].get_last_ack().echoed_send_time);
   }
   [[nodiscard]] LogDemand get_demand() const;
+  /// Returns whether both backups keep up, so that one of them is not the responder.
+  [[nodiscard]] bool has_standby() const { return has_standby_; }
   /// Returns whether this replica's disk has stopped commits for so long that a peer should lead,
   /// and the backups' disks have not. `apply_stall_time` is how long the application has paused.
   [[nodiscard]] bool is_disk_stalled(Duration apply_stall_time) const;
@@ -80,6 +82,7 @@ class Leader {
   std::optional<std::uint8_t> offered_peer_index_;
   ResponderSelector responder_selector_;
   std::optional<std::size_t> responding_backup_;
+  bool has_standby_ = false;
   Duration last_commit_time_{};
   Duration backups_unfit_time_{};  // When the backups could last not continue without this replica.
   /// When either backup's ack last followed the previous one without a loss.

@@ -89,6 +89,10 @@ class Replica {
   [[nodiscard]] bool is_responder() const {
     return is_serving_ && applier_.get_cursor().context.responder_index == group_.replica_index;
   }
+  /// True for a leader with fewer than two backups that keep up.
+  [[nodiscard]] bool is_leading_without_standby() const {
+    return is_leader() && !leader_->has_standby();
+  }
   /// True once this replica has left its group until the process restarts.
   [[nodiscard]] bool has_failed() const { return group_.failure.has_value(); }
   [[nodiscard]] bool has_unapplied_entries() const {

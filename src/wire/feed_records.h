@@ -61,10 +61,13 @@ inline void append_block(ByteBuffer& blocks, Bytes content) {
   append_bytes(blocks, content);
 }
 
-enum class ReplicaRole : std::uint8_t {
-  kUnavailable,  // It does not serve, so its feed may be far behind.
-  kResponder,
-  kOther,
+/// What a replica's feed needs to know of its role.
+struct alignas(4) FeedRole {
+  bool is_serving = false;  // Otherwise its feed may be far behind.
+  bool is_responder = false;
+  bool should_sink_publish = false;
+
+  bool operator==(const FeedRole&) const = default;
 };
 
 /// Takes one replica's records. Only the event loop calls it, and no call blocks.
@@ -73,9 +76,10 @@ class FeedSink {
   virtual ~FeedSink() = default;
 
   /// Takes whole blocks from the start of `records`, as many as fit, and returns their size.
-  [[nodiscard]] virtual std::size_t write_records(Bytes records, ReplicaRole role) = 0;
-  /// Returns whether subscribers wait for the records of a replica that has `role`.
-  [[nodiscard]] virtual bool is_publishing(ReplicaRole role) const = 0;
+  [[nodiscard]] virtual std::size_t write_records(Bytes records, FeedRole role) = 0;
+  /// Sends a MoldUDP64 packet to the subscribers. It may make system calls.
+  virtual void send_packet(Bytes packet) = 0;
+  [[nodiscard]] virtual std::size_t get_max_packet_size() const = 0;
   /// Returns the position of the last kSync marker that has taken effect.
   [[nodiscard]] virtual FeedPosition get_synced_position() const = 0;
 };

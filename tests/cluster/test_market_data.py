@@ -41,6 +41,16 @@ def wait_for_feed(desk, message_count):
     return fetch_feeds(desk)[0]
 
 
+def open_live_socket(feed):
+    group, port = resolve_address(feed["destinations"][0])
+    live_socket = socket.socket(type=socket.SOCK_DGRAM)
+    live_socket.bind((group, port))
+    live_socket.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP,
+                           socket.inet_aton(group) + socket.inet_aton("127.0.0.1"))
+    live_socket.settimeout(TIMEOUT_SECONDS)
+    return live_socket
+
+
 def poll_until(client, condition):
     """Return the events that `client` delivers until `condition` holds."""
     events = []
@@ -125,13 +135,8 @@ def test_client_keeps_the_book_through_each_replicas_crash(cluster, desk, has_li
 
 def test_live_packets_arrive_on_loopback_and_equal_the_retransmissions(cluster, desk):
     feed = fetch_feeds(desk)[0]
-    group, port = resolve_address(feed["destinations"][0])
     assert feed["interface_address"] == "127.0.0.1"
-    with socket.socket(type=socket.SOCK_DGRAM) as live_socket:
-        live_socket.bind((group, port))
-        live_socket.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP,
-                               socket.inet_aton(group) + socket.inet_aton("127.0.0.1"))
-        live_socket.settimeout(TIMEOUT_SECONDS)
+    with open_live_socket(feed) as live_socket:
         open_session(cluster).enter_order(1)
         while len(packet := live_socket.recv(1 << 16)) == MOLD_HEADER.size:
             pass
@@ -139,6 +144,22 @@ def test_live_packets_arrive_on_loopback_and_equal_the_retransmissions(cluster, 
         assert MOLD_HEADER.unpack_from(packet) == header
         assert packet[22:] == request_session(wait_for_feed(desk, START_COUNT + 1))[-1]
         assert MOLD_HEADER.unpack(live_socket.recv(1 << 16)) == (header[0], START_COUNT + 2, 0)
+
+
+@pytest.mark.parametrize("replica_index", range(3))
+def test_live_packets_continue_while_any_replica_is_paused(cluster, desk, replica_index):
+    feed = wait_for_feed(desk, START_COUNT)
+    session = open_session(cluster)
+    cluster.get_nodes("engine-0")[replica_index].pause()
+    deadline = Deadline("a live message")
+    with open_live_socket(feed) as live_socket:
+        # A replica that takes over sends only later messages, and heartbeats meanwhile.
+        message_count = 0
+        while message_count == 0:
+            deadline.check()
+            session.enter_order(1)
+            _, number, message_count = MOLD_HEADER.unpack_from(live_socket.recv(1 << 16))
+    assert number > START_COUNT
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])

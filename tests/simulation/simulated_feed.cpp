@@ -23,7 +23,7 @@ FeedProcess::FeedProcess(SimulatedFeed& feed, const NodeContext& context, Engine
                  [](std::uint32_t /*address*/) { return true; }, context.metrics} {
   feed.replicas_[replica_index_].process = this;
   feed.replicas_[replica_index_].listener.start_listening(poller);
-  node.set_feed_sink(*this, context.metrics, kMaxBacklogSize);
+  node.set_feed_sink(*this, context, {}, kMaxBacklogSize);
 }
 
 FeedProcess::~FeedProcess() {
@@ -40,22 +40,26 @@ FeedProcess::~FeedProcess() {
   }
 }
 
-std::size_t FeedProcess::write_records(Bytes records, ReplicaRole role) {
+std::size_t FeedProcess::write_records(Bytes records, FeedRole role) {
   role_ = role;
   Random& random = feed_.environment_.random;
   if (feed_.has_faults() && random.draw_chance(0.002)) {
     stall_end_time_ = feed_.get_time() + random.draw_duration(200ms);
   }
   const Bytes taken_records = feed_.get_time() < stall_end_time_ ? Bytes{} : records;
-  publisher_.add_records(taken_records, is_publishing(role));
-  store_.add_records(taken_records);
+  store_.relay_records(taken_records, publisher_, role.should_sink_publish);
   return taken_records.size();
+}
+
+void FeedProcess::send_packet(Bytes packet) {
+  ++feed_.environment_.coverage["sim_feed_standby_packets"];
+  feed_.send_packet(packet, false);
 }
 
 void FeedProcess::run_step(ClockReading now) {
   feed_.checker_.observe_engine(node_.get_engine());
   publisher_.flush(now.monotonic);
-  const bool is_current = role_ != ReplicaRole::kUnavailable;
+  const bool is_current = role_.is_serving;
   for (const ByteBuffer& request : std::exchange(queued_requests_, {})) {
     if (const Bytes reply = requests_.answer_request(request, 0, is_current, now.monotonic);
         !reply.empty()) {

@@ -3,18 +3,18 @@
 #include "client/feed_receiver.h"
 #include "engine/engine_node.h"
 #include "feed/archive_repair.h"
-#include "feed/publisher.h"
 #include "feed/request_server.h"
 #include "feed/snapshot_server.h"
 #include "simulation/feed_checker.h"
 #include "simulation/tcp_listener.h"
 #include "support/memory_disk.h"
+#include "wire/mold_publisher.h"
 
 namespace kestrel::simulation {
 
 class SimulatedFeed;
 
-/// The feed of one engine process. Its work, which has threads in production, runs after each step
+/// The feed of one engine process. Its work, which has a thread in production, runs after each step
 /// of the replica. In the fault phase it sometimes stops taking records.
 class FeedProcess final : public FeedSink {
  public:
@@ -25,8 +25,9 @@ class FeedProcess final : public FeedSink {
   void queue_request(ByteBuffer request);
   [[nodiscard]] feed::FeedStore& get_store() { return store_; }
 
-  std::size_t write_records(Bytes records, ReplicaRole role) override;
-  bool is_publishing(ReplicaRole role) const override { return role == ReplicaRole::kResponder; }
+  std::size_t write_records(Bytes records, FeedRole role) override;
+  void send_packet(Bytes packet) override;
+  std::size_t get_max_packet_size() const override { return kMaxFeedPacketSize; }
   FeedPosition get_synced_position() const override { return store_.get_synced_position(); }
 
  private:
@@ -37,12 +38,12 @@ class FeedProcess final : public FeedSink {
   EngineNode& node_;
   Poller& poller_;
   feed::FeedStore store_;
-  feed::Publisher publisher_;
+  MoldPublisher publisher_;
   feed::RequestServer requests_;
   feed::SnapshotServer snapshots_;
   feed::ArchiveRepair repair_;
   std::vector<ByteBuffer> queued_requests_;
-  ReplicaRole role_ = ReplicaRole::kUnavailable;
+  FeedRole role_;
   Duration stall_end_time_{};
   Duration repair_time_{};
 };

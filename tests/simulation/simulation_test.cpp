@@ -69,6 +69,7 @@ constexpr const char* kRequiredCounters[] = {
     "sim_feed_compared_trades",
     "sim_feed_copied_chunks",
     "sim_feed_repeated_messages",
+    "sim_feed_standby_packets",
     "sim_imports_applied",
     "sim_imports_refused",
     "sim_imports_resent",

@@ -1,7 +1,7 @@
-#include "feed/publisher.h"
 #include "feed/request_server.h"
 #include "feed/snapshot_server.h"
 #include "feed_fixture.h"
+#include "wire/mold_publisher.h"
 
 namespace kestrel::feed {
 namespace {
@@ -30,28 +30,27 @@ class PublisherTest : public testing::Test {
 
   ServiceHarness harness_{make_engine_node(EngineId{3}), {.generation = 2}};
   std::vector<std::string> packets_;
-  Publisher publisher_{harness_.context,
-                       [this](Bytes packet) { packets_.push_back(describe_packet(packet)); }};
+  MoldPublisher publisher_{harness_.context,
+                           [this](Bytes packet) { packets_.push_back(describe_packet(packet)); }};
 };
 
 TEST_F(PublisherTest, SendsOnlyWhileLiveAndNumbersEveryMessage) {
-  publisher_.add_records(make_marker(FeedMarker::Kind::kSessionStart, {9}), false);
-  publisher_.add_records(make_blocks(1, 10), false);
+  publisher_.skip_records({9, 10});
   EXPECT_THAT(flush_at(1s), ElementsAre());
-  publisher_.add_records(make_blocks(10, 50), true);
+  publisher_.add_records(make_blocks(10, 50));
   EXPECT_THAT(flush_at(1s), ElementsAre("0020000903 10 36", "0020000903 46 4"));
   EXPECT_THAT(flush_at(1009ms), ElementsAre());
   EXPECT_THAT(flush_at(1010ms), ElementsAre("0020000903 50 0"));
-  publisher_.add_records(make_marker(FeedMarker::Kind::kSessionStart, {10}), true);
-  publisher_.add_records(make_blocks(1, 2), true);
+  publisher_.add_records(make_marker(FeedMarker::Kind::kSessionStart, {10}));
+  publisher_.add_records(make_blocks(1, 2));
   EXPECT_THAT(flush_at(2s), ElementsAre("0020000903 50 65535", "0020001003 1 1"));
 }
 
 TEST_F(PublisherTest, SendsNoPartOfAnImage) {
-  publisher_.add_records(make_marker(FeedMarker::Kind::kImageStart, {1, 70}), true);
-  publisher_.add_records(make_blocks(1, 10), true);
+  publisher_.add_records(make_marker(FeedMarker::Kind::kImageStart, {1, 70}));
+  publisher_.add_records(make_blocks(1, 10));
   EXPECT_THAT(flush_at(1s), ElementsAre());
-  publisher_.add_records(make_marker(FeedMarker::Kind::kImageEnd, {1, 70}), true);
+  publisher_.add_records(make_marker(FeedMarker::Kind::kImageEnd, {1, 70}));
   EXPECT_THAT(flush_at(1s), ElementsAre("0020000103 70 0"));
 }
 

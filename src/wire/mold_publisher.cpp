@@ -1,8 +1,8 @@
-#include "feed/publisher.h"
+#include "wire/mold_publisher.h"
 
 #include <algorithm>
 
-namespace kestrel::feed {
+namespace kestrel {
 namespace {
 
 /// The interval doubles, so the loss of a burst's last packet shows soon, and idling costs little.
@@ -11,19 +11,16 @@ constexpr Duration kMaxHeartbeatInterval = 1s;
 
 }  // namespace
 
-Publisher::Publisher(const NodeContext& context, PacketSender send_packet,
-                     std::size_t max_packet_size)
+MoldPublisher::MoldPublisher(const NodeContext& context, PacketSender send_packet,
+                             std::size_t max_packet_size)
     : generation_{context.genesis.generation},
       engine_id_{static_cast<EngineId>(context.node_id.index)},
       send_packet_{std::move(send_packet)},
       max_packet_size_{max_packet_size},
-      packet_(sizeof(MoldHeader)),
-      packet_count_{context.metrics.add_counter("feed_packets_total", "Feed packets published")} {}
+      packet_(sizeof(MoldHeader)) {}
 
-void Publisher::add_records(Bytes records, bool is_live) {
-  if (is_live != is_live_) {
-    send_messages();
-    is_live_ = is_live;
+void MoldPublisher::add_records(Bytes records) {
+  if (!std::exchange(is_live_, true)) {
     heartbeat_time_ = {};
     heartbeat_interval_ = kMinHeartbeatInterval;
   }
@@ -47,7 +44,14 @@ void Publisher::add_records(Bytes records, bool is_live) {
   }
 }
 
-void Publisher::flush(MonotonicTime now) {
+void MoldPublisher::skip_records(FeedPosition next) {
+  send_messages();
+  is_live_ = false;
+  is_in_image_ = false;
+  next_ = next;
+}
+
+void MoldPublisher::flush(MonotonicTime now) {
   send_messages();
   if (std::exchange(has_sent_messages_, false)) {
     heartbeat_interval_ = kMinHeartbeatInterval;
@@ -60,11 +64,11 @@ void Publisher::flush(MonotonicTime now) {
   heartbeat_time_ = now + heartbeat_interval_;
 }
 
-MonotonicTime Publisher::get_deadline() const {
+MonotonicTime MoldPublisher::get_deadline() const {
   return can_send() ? heartbeat_time_ : MonotonicTime::max();
 }
 
-void Publisher::on_marker(const FeedMarker& marker) {
+void MoldPublisher::on_marker(const FeedMarker& marker) {
   if (marker.kind == FeedMarker::Kind::kSync) {
     return;
   }
@@ -74,24 +78,28 @@ void Publisher::on_marker(const FeedMarker& marker) {
   }
   is_in_image_ = marker.kind == FeedMarker::Kind::kImageStart;
   next_ = marker.position;
-  session_ = make_feed_session(generation_, next_.day_number, engine_id_);
 }
 
-void Publisher::send_messages() {
+FeedSession MoldPublisher::get_session() {
+  if (std::exchange(session_day_number_, next_.day_number) != next_.day_number) [[unlikely]] {
+    session_ = make_feed_session(generation_, next_.day_number, engine_id_);
+  }
+  return session_;
+}
+
+void MoldPublisher::send_messages() {
   if (count_ == 0) {
     return;
   }
-  new (packet_.data()) MoldHeader{session_, next_.message_number - count_, count_};
+  new (packet_.data()) MoldHeader{get_session(), next_.message_number - count_, count_};
   send_packet_(packet_);
-  packet_count_.add();
   packet_.resize(sizeof(MoldHeader));
   count_ = 0;
   has_sent_messages_ = true;
 }
 
-void Publisher::send_header(std::uint16_t count) {
-  send_packet_(to_bytes(MoldHeader{session_, next_.message_number, count}));
-  packet_count_.add();
+void MoldPublisher::send_header(std::uint16_t count) {
+  send_packet_(to_bytes(MoldHeader{get_session(), next_.message_number, count}));
 }
 
-}  // namespace kestrel::feed
+}  // namespace kestrel

@@ -5,18 +5,21 @@
 #include "core/node_context.h"
 #include "wire/feed_packets.h"
 
-namespace kestrel::feed {
+namespace kestrel {
 
 /// Packs a replica's records into MoldUDP64 packets while it is live, and adds heartbeats.
-class Publisher {
+class MoldPublisher {
  public:
   using PacketSender = std::function<void(Bytes packet)>;
 
-  Publisher(const NodeContext& context, PacketSender send_packet,
-            std::size_t max_packet_size = kMaxFeedPacketSize);
+  MoldPublisher(const NodeContext& context, PacketSender send_packet,
+                std::size_t max_packet_size = kMaxFeedPacketSize);
 
-  /// `records` holds whole blocks. Sends each packet that becomes full.
-  void add_records(Bytes records, bool is_live);
+  /// Makes it live. `records` holds whole blocks. Sends each packet that becomes full.
+  void add_records(Bytes records);
+  /// It sends nothing more until add_records, whose messages start at `next`. A day number of 0
+  /// makes it wait for a marker.
+  void skip_records(FeedPosition next);
   /// Sends the last packet, or a heartbeat if one is due.
   void flush(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_deadline() const;
@@ -25,6 +28,7 @@ class Publisher {
   void on_marker(const FeedMarker& marker);
   void send_messages();
   void send_header(std::uint16_t count);
+  [[nodiscard]] FeedSession get_session();
   [[nodiscard]] bool can_send() const { return is_live_ && !is_in_image_ && next_.day_number != 0; }
 
   std::uint8_t generation_;
@@ -33,6 +37,7 @@ class Publisher {
   std::size_t max_packet_size_;
   FeedPosition next_;
   FeedSession session_{};
+  std::uint64_t session_day_number_ = 0;  // Of `session_`.
   bool is_live_ = false;
   bool is_in_image_ = true;
   ByteBuffer packet_;  // Room for the header, and then `count_` blocks.
@@ -40,7 +45,6 @@ class Publisher {
   bool has_sent_messages_ = false;  // Since the last flush.
   Duration heartbeat_interval_{};
   MonotonicTime heartbeat_time_;
-  Metric& packet_count_;
 };
 
-}  // namespace kestrel::feed
+}  // namespace kestrel
