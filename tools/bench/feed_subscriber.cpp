@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "io/scheduling_weight.h"
 #include "io/socket.h"
 #include "wire/ouch_messages.h"
 
@@ -61,6 +62,7 @@ Result<std::unique_ptr<FeedSubscriber>> FeedSubscriber::start(const Deployment& 
 
 void FeedSubscriber::run_thread(const std::stop_token& stop_token) {
   ::pthread_setname_np(::pthread_self(), "feed-check");
+  raise_thread_weight();  // Its sockets hold only a tenth of a second.
   ByteBuffer buffer(UINT16_MAX);
   while (!stop_token.stop_requested()) {
     std::this_thread::sleep_for(kBatchInterval);

@@ -129,7 +129,8 @@ Result<> LocalCluster::start_node(NodeId node_id) const {
   options.arguments = {executable_, get_role_name(node_id.role),
                        "--config",  deployment_.config_path,
                        "--node",    name};
-  options.keep_session = deployment_.find_node(node_id)->cpu.has_value();
+  const NodeConfig& node = *deployment_.find_node(node_id);
+  options.keep_session = node.cpu && node.idle_mode != IdleMode::kSpin;
   return spawn_process(options);
 }
 

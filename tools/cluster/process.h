@@ -21,6 +21,7 @@ struct SpawnOptions {
   int input_descriptor = -1;       // Standard input; /dev/null if negative.
   /// Linux schedules each session as a group (autogroup), and sched_yield hands over a CPU at once
   /// only within a group. Nodes that take turns on CPUs must therefore share a session.
+  /// No other node may: a group's weight is divided among its CPUs, which then look idle.
   bool keep_session = false;
 };
 

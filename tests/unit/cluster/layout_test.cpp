@@ -27,19 +27,21 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
     const Deployment deployment = plan_for_cpus(options, 32).value();
     std::vector<int> used_cpus = deployment.background_cpus;
     std::ranges::copy(deployment.load_generator_cpus, std::back_inserter(used_cpus));
-    std::set<int> batching_cpus;
+    std::map<Role, std::set<int>> batching_cpus;
     for (const NodeConfig& node : deployment.nodes) {
-      const int dedicated_replica_count = node.id.role == Role::kEngine ? 2 : 1;
-      if (node.cpu && node.id.replica_index < dedicated_replica_count) {
+      if (node.cpu && node.id.role != Role::kSequencer && node.id.replica_index < 2) {
         EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
         EXPECT_LT(*node.cpu, make_cpus(32)[24]) << "the last CPUs have the disk's interrupt";
         used_cpus.push_back(*node.cpu);
       } else if (node.cpu) {
-        batching_cpus.insert(*node.cpu);
+        batching_cpus[node.id.role].insert(*node.cpu);
       }
     }
-    EXPECT_EQ(batching_cpus.size(), 2U);
-    std::ranges::copy(batching_cpus, std::back_inserter(used_cpus));
+    EXPECT_EQ(batching_cpus[Role::kEngine].size(), 2U);
+    EXPECT_EQ(batching_cpus[Role::kSequencer].size(), 1U);
+    for (const auto& [role, cpus] : batching_cpus) {
+      std::ranges::copy(cpus, std::back_inserter(used_cpus));
+    }
     EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
     EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
   }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/init.h"
+#include "core/cpu_affinity.h"
 #include "io/socket.h"
 #include "support/scratch_files.h"
 
@@ -64,6 +65,18 @@ TEST_F(LocalClusterTest, StartsOnlyMissingNodes) {
   EXPECT_EQ(statuses[0].state, "ready");
   EXPECT_EQ(statuses[0].metrics.at("orders"), 7U);
   EXPECT_EQ(statuses[1].pid, replica_pid);
+}
+
+TEST_F(LocalClusterTest, OnlyNodesThatShareACpuShareASession) {
+  Deployment deployment = deployment_;
+  for (NodeConfig& node : deployment.nodes) {
+    node.cpu = get_thread_affinity().front();
+    node.idle_mode = node.id == kGateway ? IdleMode::kSpin : IdleMode::kYield;
+  }
+  const auto cluster = LocalCluster::open(deployment, {.executable = KESTREL_FAKE_NODE}).value();
+  ASSERT_EQ(get_error_text(cluster.start_all()), "");
+  EXPECT_EQ(::getsid(cluster.find_pid(kGateway).value()), cluster.find_pid(kGateway));
+  EXPECT_EQ(::getsid(cluster.find_pid(kReplica).value()), ::getsid(0));
 }
 
 TEST_F(LocalClusterTest, StopsPausedAndCrashedNodesCleanly) {
