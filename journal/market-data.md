@@ -20,7 +20,7 @@ commit "Measure the feed from the responder, the standby and a follower".
 
 | Option | Delay p99 | Age p50 | Age p99 |
 |---|---|---|---|
-| **A background thread of the responder** | 326, 221, 189 | 123, 104, 95 | 845, 582, 448 |
+| A background thread of the responder, the first choice | 326, 221, 189 | 123, 104, 95 | 845, 582, 448 |
 | The same thread of the second backup | 291, 330, 227 | 84, 81, 74 | 493, 512, 365 |
 | A follower without a vote, on a replica's log files | | 29,491, 22,732, 29,491 | 39,321, 34,816, 39,321 |
 
@@ -52,6 +52,36 @@ is not measured.
 That series has no valid delay. The bench's subscriber kept a whole book at a low priority, got 0.2 to 0.4 of a CPU, lost packets and
 then measured its own backlog: 4 to 11 s. It now only timestamps and hashes live packets, and compares a snapshot at the end.
 
+### Moving it to the standby
+
+[The time budget](time-budget.md) showed why the delay was milliseconds. Four publishing threads woke 20,000 times a second each, on
+background CPUs that were 90% busy, and waited there four times as long as they ran. Their weight was small, because 20 pinned nodes shared one
+autogroup. The bench's subscriber had the same weight, and so its sockets overflowed.
+
+The second backup, the *standby*, already polls, and no order waits for it. It now sends from its event loop, and the publishing thread is
+gone. The objection above is met by the leader, which knows whether both backups keep up, and otherwise publishes from its serving thread.
+Sending from the leader's loop would be faster, but a long list of destinations could then slow orders.
+
+`pinned` on rings at 3M orders/s, runs of 8 to 10 s. The last two rows ran on a host that withheld 0.2 to 0.8 CPUs, and the others on quiet ones.
+
+| Publisher | Delay p50 | Delay p99 | Runs that lost messages |
+|---|---|---|---|
+| The responder's thread | 230, 165 | 18,842, 9,728 | 1 of 2 |
+| The standby, two on a CPU with a sequencer backup | 608, 845, 422, 3,174, 336 | 13,107, 26,624, 6,861, 29,491, 11,674 | 3 of 5 |
+| Two standbys on a CPU, alone | 56 | 499 | 0 of 1 |
+| A CPU for each; too few remain for the checker | 39 | 144 | 1 of 1 |
+| **Two on a CPU, and a subscriber of high weight** | 82, 76, 81, 74, 75 | 845, 685, 742, 3,942, 640 | 0 of 5 |
+| Three CPUs for the four | 56 | 5,427 | 0 of 1 |
+
+The first layout failed because those CPUs were saturated before the sends. A p99 of 100 needs a CPU for each standby and more: 3% of the
+orders come in bursts, which two standbys on one CPU cannot follow, and the leader sends to a standby only every 50 µs.
+
+The feed's background time fell from 1.9 CPUs to 1.1, and the standbys' rose by 0.6. The encoder allocated 8 MB for each chunk and touched
+few of those pages, each time other ones, which was the growth of memory. It now keeps one buffer.
+
+What remains is 135 ns for each message and replica: the book 36%, the columns 24%, zstd about 18%. One replica could compress for all, but
+the others would have to keep their messages until they had its chunks, and that saves 0.25 CPUs only where all three share a host. It was not built.
+
 ## Retention
 
 | Option | Verdict |
@@ -75,9 +105,6 @@ CPU ns a message, on 2M messages of the standard workload and a loaded machine:
 
 Varints without branches, in the second row, gained nothing that this machine resolves. The simulator was not deterministic with
 ISA-L, probably because its buffers were not initialized.
-
-The three replicas still do the same work. The next steps are to keep a book only while someone asks for it, and to let one replica
-compress for all.
 
 ## Subscribers
 
