@@ -31,6 +31,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Order indexes without searches or pauses](order-indexes.md)
 - [Order types beside the plain path](order-types.md)
 - [Halts and call auctions](auctions.md)
+- [Breaking a trade](trade-breaks.md)
 - [The market data feed](market-data.md)
 
 ## Clients

@@ -1,13 +1,15 @@
-/* One account's net exposure, set balances and mode switches, and its firm's credit. It has one
- * gateway, two engines, the sequencer and a lagging stream. exposure.pml has holds and takeovers.
+/* One account's net exposure, set balances, mode switches and breaks, and its firm's credit. It has
+ * one gateway, two engines, the sequencer and a lagging stream. exposure.pml has holds and takeovers.
  *
  * Properties:
  *   - within_balance (P1): an accepted order leaves its side's exposure within the balance. While a
- *     change of the balance or mode is unconfirmed, the earlier limit also suffices.
+ *     change of the balance or mode is unconfirmed, the earlier limit also suffices. Until a break
+ *     is confirmed, the exposure may exclude what it has added.
  *   - count_is_exact: with nothing in flight, the gateway's exposure is the true one, so an order
  *     that fits is not refused.
  *   - within_firm_limit: the higher of the account's balance and use, plus the balance of a second
- *     account that spends all it gets, never exceeds the firm's limit.
+ *     account that spends all it gets, never exceeds the firm's limit. After a break, that holds
+ *     at each grant of credit.
  *
  * Each order has quantity 1. An engine may refuse an order, rest it, or execute it at any permitted
  * price. A resting order may fill or be canceled at any time. Each channel is ordered, with
@@ -22,6 +24,8 @@
 #define SET_LIMIT 2   /* The balance is lowered, or the mode is switched from gross to net. */
 #define FIRM_GROSS 3  /* The balance is lowered, credit moves, or the other account gets a deposit. */
 #define FIRM_NET 4    /* Likewise, in net mode. */
+#define BREAK_GROSS 5 /* The balance is lowered, a trade is broken, or the other account gets a deposit. */
+#define BREAK_NET 6   /* Likewise, in net mode, and with one takeover. */
 
 #define NONE 0
 #define CREDIT_RESERVE_PRICE 1
@@ -35,6 +39,10 @@
 #define MOVE_WITHOUT_RESERVING 9
 #define MOVE_IGNORES_CONTROL 10
 #define MOVE_FITS_ONE_SIDE 11
+#define BREAK_IS_NO_CONTROL 12
+#define BREAK_WITHOUT_FENCE 13
+#define BREAK_RETAINS_NOTHING 14
+#define BREAK_RETURNS_CREDIT_TWICE 15
 
 #define BALANCE 2 /* Also the firm's limit. */
 #define MAX_PRICE 2
@@ -43,7 +51,7 @@
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
 #define SIGNED(side, value) ((side) == BUY -> (value) : -(value))
 
-mtype = { ORDER, FENCE, RESPONSE, TRADE, APPLIED, LIMIT, CLOSE, OPEN, MOVE };
+mtype = { ORDER, FENCE, RESPONSE, TRADE, APPLIED, LIMIT, CLOSE, OPEN, MOVE, BREAK };
 
 typedef Ledger {
   byte balance;
@@ -51,7 +59,7 @@ typedef Ledger {
   bit is_closed;
   byte version;        /* Stands for the sequence of the newest control. */
   short carried;       /* The buys less the sells of earlier days. */
-  byte earlier_filled; /* Their sum. */
+  byte earlier_filled; /* Their sum, and the broken value. */
 }
 
 typedef Engine {
@@ -60,6 +68,8 @@ typedef Engine {
   byte version;
   bit is_closed;
   byte resting_counts[2 * MAX_PRICE]; /* By side, then by price. */
+  bit trade_side;
+  byte trade_value; /* Of the newest execution, in a scenario with breaks. */
 }
 
 /* The gateway. */
@@ -68,6 +78,7 @@ short counters[2];
 short gross;
 bit is_unfenced[2];
 bit reserved_move;
+bit has_taken_over;
 byte order_count;
 
 Engine engines[2];
@@ -89,10 +100,14 @@ byte true_open[2];
 byte true_filled[2];
 byte old_balance;
 bit is_unconfirmed;
+byte broken_value; /* Of the only break; 0 before it. */
+bit broken_side;
+bit is_break_published;
+bit is_break_confirmed;
 
-chan requests[2] = [ORDER_COUNT + 1] of { mtype, bit, byte, byte, byte }; /* side, price, reserve price, version */
-chan responses[2] = [2 * ORDER_COUNT + 1] of { mtype, short, short, short };
-chan reports[2] = [ORDER_COUNT + 2] of { mtype, short, short };
+chan requests[2] = [ORDER_COUNT + 2] of { mtype, bit, byte, byte, byte }; /* side, price, reserve price, version */
+chan responses[2] = [2 * ORDER_COUNT + 2] of { mtype, short, short, short };
+chan reports[2] = [ORDER_COUNT + 3] of { mtype, short, short };
 chan commands[2] = [2] of { mtype, byte };
 chan stream = [ACTION_COUNT + 1] of { mtype, Ledger };
 
@@ -110,11 +125,16 @@ hidden byte within_balance, count_is_exact, within_firm_limit;
   (view.is_net -> counters[side] - SIGNED(side, CARRIED) : gross - view.earlier_filled)
 #define AVAILABLE(side) (view.balance - EXPOSURE(side) - reserved_move)
 #define IS_ACTIVE (!is_unfenced[0] && !is_unfenced[1] && !view.is_closed)
-#define IS_IDLE(id) (len(requests[id]) + len(responses[id]) + len(stream) == 0)
-#define HAS_FIRM (SCENARIO == FIRM_GROSS || SCENARIO == FIRM_NET)
+#define IS_IDLE(id) (len(requests[id]) + len(responses[id]) + len(stream) == 0 && !IS_BREAK_PENDING)
+#define HAS_BREAKS (SCENARIO == BREAK_GROSS || SCENARIO == BREAK_NET)
+#define HAS_FIRM (SCENARIO == FIRM_GROSS || SCENARIO == FIRM_NET || HAS_BREAKS)
+#define IS_BREAK_PENDING (broken_value > 0 && !is_break_published)
+#define CAN_ACT (action_count < ACTION_COUNT && unapplied_count == 0 && !IS_BREAK_PENDING)
+#define ADDED_BY_BREAK(side) (ledger.is_net && (side) != broken_side -> broken_value : 0)
 
-inline check_firm_limit() {
-  within_firm_limit = !HAS_FIRM || MAX(ledger.balance, TRUE_USE) + other_balance <= BALANCE;
+inline check_firm_limit(is_grant) {
+  within_firm_limit = !HAS_FIRM || (broken_value > 0 && (!(is_grant) || IS_BREAK_PENDING)) ||
+      MAX(ledger.balance, TRUE_USE) + other_balance <= BALANCE;
   assert(within_firm_limit)
 }
 
@@ -154,14 +174,22 @@ inline receive_response(id) {
   fi
 }
 
+inline fence_engines() {
+  for (loop_index : 0 .. 1) {
+    counters[loop_index] = 0;
+    is_unfenced[loop_index] = true;
+    requests[loop_index] ! FENCE, 0, 0, 0, 0
+  }
+  gross = 0
+}
+
 inline receive_event() {
   first = view.is_net;
   stream ? kind, view;
   reserved_move = reserved_move && kind != MOVE;
   if
-  :: (view.is_net && !first && MUTANT != SWITCH_WITHOUT_FENCE) ->
-     gross = 0;
-     for (loop_index : 0 .. 1) { is_unfenced[loop_index] = true; requests[loop_index] ! FENCE, 0, 0, 0, 0 }
+  :: (view.is_net && !first && MUTANT != SWITCH_WITHOUT_FENCE) -> fence_engines()
+  :: kind == BREAK && view.is_net && MUTANT != BREAK_WITHOUT_FENCE -> fence_engines()
   :: kind == OPEN && MUTANT == ZERO_COUNTERS_AT_ROLL -> counters[BUY] = 0; counters[SELL] = 0
   :: else
   fi
@@ -177,8 +205,12 @@ end:
        d_step { decide_order(choice); choice = 0 } }
   :: d_step { len(responses[0]) > 0 -> receive_response(0) }
   :: d_step { len(responses[1]) > 0 -> receive_response(1) }
-  :: d_step { len(stream) > 0 -> receive_event() }
-  :: d_step { HAS_FIRM && action_count < ACTION_COUNT && move_version == 0 && !reserved_move &&
+  :: d_step { len(stream) > 0 && !(HAS_BREAKS && (is_unfenced[0] || is_unfenced[1])) -> receive_event() }
+  /* Its fences can show a break before the stream does. */
+  :: d_step { SCENARIO == BREAK_NET && IS_BREAK_PENDING && !has_taken_over ->
+       has_taken_over = true;
+       fence_engines() }
+  :: d_step { HAS_FIRM && !HAS_BREAKS && action_count < ACTION_COUNT && move_version == 0 && !reserved_move &&
               AVAILABLE(BUY) >= 1 && (AVAILABLE(SELL) >= 1 || MUTANT == MOVE_FITS_ONE_SIDE) ->
        action_count++;
        reserved_move = MUTANT != MOVE_WITHOUT_RESERVING;
@@ -197,7 +229,28 @@ inline respond(released, executed) {
   engine.counters[1 - side] = engine.counters[1 - side] - (executed);
   true_filled[side] = true_filled[side] + (executed);
   responses[id] ! RESPONSE, side, released, executed;
-  if :: (executed) > 0 -> reports[id] ! TRADE, side, executed :: else fi
+  if
+  :: (executed) > 0 ->
+     reports[id] ! TRADE, side, executed;
+     engine.trade_side = HAS_BREAKS && broken_value == 0 && side;
+     engine.trade_value = (HAS_BREAKS && broken_value == 0 -> executed : 0)
+  :: else
+  fi
+}
+
+/* The gateway's report changes no counter, so it is omitted. */
+inline break_trade() {
+  action_count++;
+  broken_side = engine.trade_side;
+  broken_value = engine.trade_value;
+  engine.counters[broken_side] = engine.counters[broken_side] - broken_value;
+  engine.counters[1 - broken_side] = engine.counters[1 - broken_side] + broken_value;
+  true_filled[broken_side] = true_filled[broken_side] - broken_value;
+  if
+  :: MUTANT == BREAK_RETURNS_CREDIT_TWICE -> responses[id] ! RESPONSE, broken_side, broken_value, 0
+  :: else
+  fi;
+  reports[id] ! BREAK, broken_side, broken_value
 }
 
 /* `choice` 0 refuses, 1 rests, and the others name an execution price. */
@@ -218,9 +271,10 @@ inline apply_order(choice) {
         true_open[side] = true_open[side] + price;
         respond(reserve_price - price, 0)
      fi;
-     within_balance = TRUE_EXPOSURE(side) <= (is_unconfirmed -> old_balance : ledger.balance);
+     within_balance = TRUE_EXPOSURE(side) - (is_break_confirmed -> 0 : ADDED_BY_BREAK(side)) <=
+         (is_unconfirmed -> old_balance : ledger.balance);
      assert(within_balance);
-     check_firm_limit()
+     check_firm_limit(false)
   fi
 }
 
@@ -236,7 +290,8 @@ inline remove_order(slot, is_filled) {
 inline apply_command() {
   commands[id] ? kind, version;
   engine.is_closed = kind == CLOSE;
-  engine.version = (kind == CLOSE || MUTANT == ORDER_CROSSES_DAY -> engine.version : version);
+  engine.version = (kind == CLOSE || MUTANT == ORDER_CROSSES_DAY ||
+                    (kind == BREAK && MUTANT == BREAK_IS_NO_CONTROL) -> engine.version : version);
   for (loop_index : 0 .. 2 * MAX_PRICE - 1) {
     do
     :: engine.is_closed && engine.resting_counts[loop_index] > 0 -> remove_order(loop_index, false)
@@ -265,6 +320,7 @@ end:
        d_step {
          if :: engine.resting_counts[choice / 2] > 0 -> remove_order(choice / 2, choice % 2) :: else fi;
          choice = 0 } }
+  :: d_step { engine.trade_value > 0 && broken_value == 0 && CAN_ACT -> break_trade() }
   :: d_step { len(commands[id]) > 0 -> apply_command() }
   od
 }
@@ -272,7 +328,7 @@ end:
 /* The sequencer and the desk. */
 
 inline publish_control(type) {
-  action_count++;
+  action_count = action_count + (type != BREAK);
   ledger.version++;
   stream ! type, ledger;
   unapplied_count = 2;
@@ -294,9 +350,17 @@ inline receive_report(id) {
   reports[id] ? kind, first, second;
   if
   :: kind == TRADE -> position = position + SIGNED(first, second); filled = filled + second
+  :: kind == BREAK ->
+     is_break_published = true;
+     filled = filled - second;
+     ledger.earlier_filled = ledger.earlier_filled + second;
+     retained = (ledger.is_net && MUTANT != BREAK_RETAINS_NOTHING ->
+                 MAX(ledger.balance, retained) + second : retained);
+     publish_control(BREAK)
   :: kind == APPLIED ->
      unapplied_count--;
      is_unconfirmed = is_unconfirmed && unapplied_count > 0 && MUTANT != CONFIRM_BY_ONE_ENGINE;
+     is_break_confirmed = is_break_confirmed || (is_break_published && unapplied_count == 0);
      measured_counters[BUY] = measured_counters[BUY] + (HAS_FIRM -> first : 0);
      measured_counters[SELL] = measured_counters[SELL] + (HAS_FIRM -> second : 0);
      if
@@ -318,17 +382,15 @@ inline commit_move() {
      ledger.balance--;
      other_balance++;
      stream ! MOVE, ledger;
-     check_firm_limit()
+     check_firm_limit(true)
   :: else -> reserved_move = false
   fi;
   move_version = 0
 }
 
-#define CAN_ACT (action_count < ACTION_COUNT && unapplied_count == 0)
-
 active proctype run_sequencer() {
   d_step {
-    ledger.is_net = SCENARIO == DAY_ROLL || SCENARIO == FIRM_NET;
+    ledger.is_net = SCENARIO == DAY_ROLL || SCENARIO == FIRM_NET || SCENARIO == BREAK_NET;
     view.is_net = ledger.is_net;
     view.balance = BALANCE;
     ledger.balance = BALANCE;
@@ -354,6 +416,6 @@ end:
   :: d_step { move_version > 0 -> commit_move() }
   :: d_step { HAS_FIRM && MAX(ledger.balance, retained) + other_balance < BALANCE ->
        other_balance++;
-       check_firm_limit() }
+       check_firm_limit(true) }
   od
 }

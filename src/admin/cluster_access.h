@@ -5,6 +5,7 @@
 
 #include "admin/admin_node.h"
 #include "admin/queries/cluster_reader.h"
+#include "admin/queries/day_index.h"
 #include "admin/queries/firm_members.h"
 #include "admin/queries/stream_end_cache.h"
 #include "stream/reference_data.h"
@@ -71,6 +72,7 @@ class ClusterAccess {
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
   [[nodiscard]] StreamEndCache& get_stream_end_cache() { return stream_end_cache_; }
   [[nodiscard]] FirmMemberCache& get_firm_member_cache() { return firm_member_cache_; }
+  [[nodiscard]] DayIndex& get_day_index() { return day_index_; }
 
  private:
   const Deployment& initial_deployment_;
@@ -80,6 +82,7 @@ class ClusterAccess {
   AdminNode& node_;
   StreamEndCache stream_end_cache_;
   FirmMemberCache firm_member_cache_;
+  DayIndex day_index_{genesis_};
 
   std::mutex deployment_mutex_;  // Guards the next three members.
   std::filesystem::file_time_type config_time_;

@@ -23,6 +23,16 @@ Json describe_report(const TradeReport& report) {
           {"match_number", std::to_string(to_underlying(report.match_number))}};
 }
 
+Json describe_break(const TradeBreak& execution) {
+  return {{"time", format_time(execution.time)},
+          {"order_id", execution.order_id},
+          {"instrument_id", execution.instrument_id},
+          {"side", get_side_name(execution.side)},
+          {"quantity", execution.quantity},
+          {"price", format_price(execution.price)},
+          {"match_number", std::to_string(to_underlying(execution.get_match_number()))}};
+}
+
 Json describe_transfer(const StreamEvent& event) {
   const auto transfer = event.get_body<Transfer>();
   Json result{{"amount", format_money(transfer.amount)},
@@ -62,6 +72,8 @@ struct BodyDescriber {
   Json operator()(NoBody /*body*/) const { return Json::object(); }
   Json operator()(FilledReset /*body*/) const { return Json::object(); }
   Json operator()(const TradeReport& body) const { return describe_report(body); }
+  Json operator()(const TradeBreak& body) const { return describe_break(body); }
+  Json operator()(const BreakOrder& body) const { return describe_break_order(body); }
   Json operator()(const EpochChange& /*body*/) const { return describe_epoch_change(event); }
   Json operator()(const Transfer& /*body*/) const { return describe_transfer(event); }
   Json operator()(const AccountLimits& body) const { return describe_limits(body); }
@@ -176,6 +188,15 @@ Json describe_position_limit(const PositionLimit& limit) {
           {"symbol", limit.symbol == Symbol{} ? Json() : Json(trim_text(limit.symbol))},
           {"max_long", describe_quantity(limit.max_long)},
           {"max_short", describe_quantity(limit.max_short)}};
+}
+
+Json describe_break_order(const BreakOrder& order) {
+  return {{"match_number", std::to_string(to_underlying(order.match_number))},
+          {"instrument_id", order.instrument_id},
+          {"quantity", order.quantity},
+          {"price", format_price(order.price)},
+          {"buyer_account_id", order.buyer.account_id},
+          {"seller_account_id", order.seller.account_id}};
 }
 
 Json describe_firm(const Firm& firm) {

@@ -5,6 +5,7 @@
 
 #include "wire/operator.h"
 #include "wire/stream_event.h"
+#include "wire/trade_break.h"
 
 // Amounts, prices and match numbers are strings, because a double cannot hold every value.
 
@@ -36,6 +37,7 @@ inline constexpr std::array<std::string_view, 3> kOperatorRoleNames{"viewer", "r
 [[nodiscard]] Json describe_gateway(GatewayId gateway_id);
 [[nodiscard]] Json describe_limits(const AccountLimits& limits);
 [[nodiscard]] Json describe_position_limit(const PositionLimit& limit);
+[[nodiscard]] Json describe_break_order(const BreakOrder& order);
 [[nodiscard]] Json describe_firm(const Firm& firm);
 [[nodiscard]] Json describe_operator(const Operator& entry);
 [[nodiscard]] Json describe_instrument(const Instrument& instrument);

@@ -14,6 +14,9 @@ ExportCheckpoint::ExportCheckpoint(const std::filesystem::path& output_path, con
   for (const char* name : {"account_id", "after"}) {
     selection_[name] = values.contains(name) ? values.at(name) : Json{};
   }
+  if (values.contains("day_number")) {
+    selection_["day_number"] = values.at("day_number");
+  }
 }
 
 std::optional<Json> ExportCheckpoint::load_values(const std::string& last_row) const {

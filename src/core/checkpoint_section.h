@@ -53,6 +53,8 @@ enum class SectionTag : std::uint32_t {
   kBookJobs = 170,
   kInstrumentControls = 130,  // Of an engine.
   kUsageMeasurements = 140,   // Of the sequencer.
+  kBreakCounts = 150,         // Of an engine.
+  kTradeBreaks = 151,         // Of the sequencer.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -69,6 +71,8 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kTradingPhases:
     case SectionTag::kAuctionBook:
     case SectionTag::kLastPrices:
+    case SectionTag::kBreakCounts:
+    case SectionTag::kTradeBreaks:
     case SectionTag::kFeed:
     case SectionTag::kBookJobs:
     case SectionTag::kExchangeState:

@@ -49,6 +49,8 @@ enum class RequestStatus : std::uint8_t {
   kVenueOnly = 57,
   kFirmLimitRaised = 58,
   kBlockedByVenue = 59,
+  kUnknownMatch = 64,
+  kAlreadyBroken = 65,
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

@@ -36,8 +36,19 @@ enum class Liquidity : char {
   return liquidity != Liquidity::kAdded && liquidity != Liquidity::kRemoved;
 }
 
+/// Returns the liquidity of the match's other report.
+[[nodiscard]] constexpr Liquidity get_opposite_liquidity(Liquidity liquidity) {
+  if (is_auction_report(liquidity)) {
+    return Liquidity{static_cast<char>(static_cast<char>(liquidity) ^ ('a' - 'A'))};
+  }
+  return liquidity == Liquidity::kAdded ? Liquidity::kRemoved : Liquidity::kAdded;
+}
+
 /// What an engine does when an order would execute against an order of the same account.
 enum class SelfTradePrevention : std::uint8_t { kOff, kCancelNewest, kCancelOldest };
+
+/// An account's broken executions in this generation, modulo 2^16.
+using BreakCount = std::uint16_t;
 
 enum class CancelReason : char {
   kUser = 'U',

@@ -26,6 +26,9 @@ struct Instrument {
   Price upper_band{};          // Inclusive.
   Price highest_upper_band{};  // Of the trading day: no resting buy is priced above it.
 
+  /// A delisted instrument keeps its id for the records, and has no bands.
+  [[nodiscard]] bool is_delisted() const { return upper_band == Price{}; }
+
   bool operator==(const Instrument&) const = default;
 };
 

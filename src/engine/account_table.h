@@ -32,6 +32,13 @@ struct alignas(64) EngineAccount {
     last_match_number = match_number;
   }
 
+  /// Reverses the net effect of an execution. `net_reserved` keeps it, as the ledger's `consumed`
+  /// does.
+  void record_break(bool is_buy, Money value, MatchNumber break_number) {
+    side_counters[is_buy] -= value;
+    record_execution(is_buy, Money{} - value, break_number);
+  }
+
   AccountId account_id{};
   GatewayId owner = kNoGateway;  // The gateway that holds AccountControl::epoch.
   EpochTag epoch_tag;
@@ -50,7 +57,7 @@ struct AccountControl {
     refill_time_ms = std::max(
         1U, to_wrapping_milliseconds(time) + std::min(milliseconds, kMaxRefillMilliseconds));
   }
-  [[nodiscard]] std::uint32_t get_refill_milliseconds(LogTime time) const {
+  [[nodiscard]] std::uint16_t get_refill_milliseconds(LogTime time) const {
     const std::uint32_t milliseconds = refill_time_ms - to_wrapping_milliseconds(time);
     return refill_time_ms != 0 && milliseconds <= kMaxRefillMilliseconds ? milliseconds : 0;
   }

@@ -206,6 +206,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
                         stamps_.get_instrument_controls());
   save_optional_section(checkpoint, SectionTag::kLastPrices, last_trades_);
   save_optional_section(checkpoint, SectionTag::kTradingPhases, statuses_);
+  save_optional_section(checkpoint, SectionTag::kBreakCounts, breaker_);
   if (!book_.is_empty() || !auctioneer_.is_empty()) {
     save_section(checkpoint, SectionTag::kAuctionBook, book_, crosses_, auctioneer_);
   }
@@ -230,6 +231,9 @@ void Engine::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kLastPrices, last_trades_);
   if (!try_load_section(checkpoint, SectionTag::kTradingPhases, statuses_)) {
     statuses_.clear();
+  }
+  if (!try_load_section(checkpoint, SectionTag::kBreakCounts, breaker_)) {
+    breaker_.clear();
   }
   if (!try_load_section(checkpoint, SectionTag::kAuctionBook, book_, crosses_, auctioneer_)) {
     book_.clear();
@@ -718,6 +722,9 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kSymbolRestricted:
     case EventType::kLoginDisabled:
       return apply_control(event.account_id, event.sequence);
+    case EventType::kBreakOrdered:
+      return break_trade(event.get_body<BreakOrder>());
+    case EventType::kTradeBroken:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
       apply_control(event.account_id, event.sequence);
@@ -751,6 +758,12 @@ void Engine::apply_event(const StreamEvent& event) {
 
 void Engine::apply_control(AccountId account_id, Sequence sequence) {
   stamps_.on_control(accounts_.get_control(get_account_index(account_id)), sequence);
+}
+
+void Engine::break_trade(const BreakOrder& order) {
+  get_account_index(order.buyer.account_id);  // A match of an earlier generation has not added it.
+  get_account_index(order.seller.account_id);
+  breaker_.break_trade(order, command_time_.wall);
 }
 
 void Engine::report_usage(const StreamEvent& event) {

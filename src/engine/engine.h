@@ -7,6 +7,7 @@
 #include "engine/conditional_matcher.h"
 #include "engine/fence_handler.h"
 #include "engine/stamp_table.h"
+#include "engine/trade_breaker.h"
 #include "engine/trading_commands.h"
 #include "wire/sequencer_messages.h"
 #include "wire/stream_messages.h"
@@ -131,6 +132,7 @@ class Engine : public Service {
   void apply_event(const StreamEvent& event);
   void complete_commands();
   void apply_control(AccountId account_id, Sequence sequence);
+  void break_trade(const BreakOrder& order);
   void report_usage(const StreamEvent& event);
   void change_instrument(const Instrument& instrument);
   void set_instrument(const Instrument& instrument);
@@ -175,7 +177,8 @@ class Engine : public Service {
   UnconfirmedCommands unconfirmed_commands_;
   BookJobs jobs_;
   MassCanceler canceler_{accounts_, orders_, matcher_, crosses_, jobs_, steps_};
-  FenceHandler fences_{accounts_, orders_,   market_, canceler_,
+  TradeBreaker breaker_{accounts_, matcher_, responses_, feed_, channels_};
+  FenceHandler fences_{accounts_, orders_,   market_, canceler_,    breaker_,
                        jobs_,     channels_, steps_,  command_time_};
   TradingCommands trading_commands_{statuses_, auctioneer_, canceler_, steps_};
 };

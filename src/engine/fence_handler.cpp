@@ -99,6 +99,7 @@ FenceReply FenceHandler::make_reply(AccountIndex account_index) const {
           .day_execution_count = account.execution_count - control.earlier_execution_count,
           .superseded_request_count = account.superseded_requests.estimate_recent_count(time_.log),
           .refill_milliseconds = control.get_refill_milliseconds(time_.log),
+          .break_count = breaker_.get_break_count(account_index),
           .buy_counter = account.side_counters[1],
           .sell_counter = account.side_counters[0],
           .carried_counter = control.carried_counter};

@@ -2,6 +2,7 @@
 
 #include "engine/market_table.h"
 #include "engine/mass_canceler.h"
+#include "engine/trade_breaker.h"
 
 namespace kestrel {
 
@@ -19,12 +20,13 @@ class FenceHandler {
   };
 
   FenceHandler(EngineAccountTable& accounts, const OrderStore& orders, const MarketTable& market,
-               MassCanceler& canceler, BookJobs& jobs, ChannelTable& channels, StepQueue& steps,
-               const EntryTime& time)
+               MassCanceler& canceler, const TradeBreaker& breaker, BookJobs& jobs,
+               ChannelTable& channels, StepQueue& steps, const EntryTime& time)
       : accounts_{accounts},
         orders_{orders},
         market_{market},
         canceler_{canceler},
+        breaker_{breaker},
         jobs_{jobs},
         channels_{channels},
         steps_{steps},
@@ -50,6 +52,7 @@ class FenceHandler {
   const OrderStore& orders_;
   const MarketTable& market_;
   MassCanceler& canceler_;
+  const TradeBreaker& breaker_;
   BookJobs& jobs_;
   ChannelTable& channels_;
   StepQueue& steps_;

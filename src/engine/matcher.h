@@ -92,6 +92,7 @@ class Matcher {
   /// Tells the owner what a waiting order reserves, if that exceeds its limit.
   void report_reservation(OrderIndex index);
 
+  [[nodiscard]] MatchNumber allocate_match_number() { return MatchNumber{++last_match_number_}; }
   [[nodiscard]] MatchNumber get_last_match_number() const {
     return MatchNumber{last_match_number_};
   }

@@ -131,6 +131,9 @@ constexpr const char* kConvertVersion5Tables = R"(
   DELETE FROM deferred_messages WHERE queue NOT IN (0, 2);
   ALTER TABLE orders ADD imported_reference DEFAULT 0;
   CREATE TABLE suspended_symbols (username, symbol, PRIMARY KEY (username, symbol)) WITHOUT ROWID;
+  CREATE TABLE executions (
+    username, day_index, execution_id, order_key,
+    PRIMARY KEY (username, day_index, execution_id)) WITHOUT ROWID;
 )";
 
 constexpr char kFieldDelimiter = '\x01';

@@ -125,6 +125,11 @@ void LoginStore::delete_expired_rows() {
       "RETURNING 1",
       state_.day_index - 1);
   delete_rows(
+      "DELETE FROM executions WHERE username = ?1 AND (day_index, execution_id) IN (SELECT "
+      "day_index, execution_id FROM executions WHERE username = ?1 AND day_index < ?2 LIMIT ?3) "
+      "RETURNING 1",
+      state_.day_index - 1);
+  delete_rows(
       "DELETE FROM requests WHERE username = ?1 AND client_order_id IN (SELECT client_order_id "
       "FROM requests INDEXED BY requests_by_day WHERE username = ?1 AND day_index < ?2 LIMIT ?3) "
       "RETURNING 1",
@@ -216,6 +221,19 @@ void LoginStore::save_order(const Order& order) {
 void LoginStore::save_request(const std::string& client_order_id, std::uint64_t order_key) {
   database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, ?, 0, '')", username_,
                               client_order_id, state_.day_index, order_key);
+}
+
+void LoginStore::save_execution(const std::string& execution_id, std::uint64_t order_key) {
+  database_.execute_statement("REPLACE INTO executions VALUES (?, ?, ?, ?)", username_,
+                              state_.day_index, execution_id, order_key);
+}
+
+std::optional<Order> LoginStore::find_executed_order(const std::string& execution_id) {
+  return get_first_order(
+      query_orders("SELECT * FROM orders WHERE username = ?1 AND order_key = (SELECT order_key "
+                   "FROM executions WHERE username = ?1 AND day_index IN (?2 - 1, ?2) AND "
+                   "execution_id = ?3)",
+                   state_.day_index, execution_id));
 }
 
 void LoginStore::save_rejection(const std::string& client_order_id, const OrderRejection& rejection,

@@ -81,6 +81,10 @@ class LoginStore {
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
   void save_order(const Order& order);
   void save_request(const std::string& client_order_id, std::uint64_t order_key);
+  /// Records the order of an execution, which a break names only by its ExecID.
+  void save_execution(const std::string& execution_id, std::uint64_t order_key);
+  /// Finds those of this trading day and the login's previous one.
+  [[nodiscard]] std::optional<Order> find_executed_order(const std::string& execution_id);
   /// Records a NewOrderSingle that the adapter has refused. One that `is_of_earlier_day` uses
   /// no ClOrdID of today.
   void save_rejection(const std::string& client_order_id, const OrderRejection& rejection,

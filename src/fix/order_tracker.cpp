@@ -67,7 +67,15 @@ void OrderTracker::send_report(Message report, std::optional<WallTime> time) {
 
 void OrderTracker::on_executed(const ouch::Executed& report) {
   if (recovery_ && report.is_restated) {
-    recovery_->reconciliation.missed_executions.push_back(report);
+    recovery_->reconciliation.missed_executions.emplace_back(report);
+  } else {
+    receive_report(report);
+  }
+}
+
+void OrderTracker::on_trade_broken(const ouch::BrokenTrade& report) {
+  if (recovery_ && report.is_restated) {
+    recovery_->reconciliation.missed_executions.emplace_back(report);
   } else {
     receive_report(report);
   }
@@ -114,6 +122,19 @@ bool OrderTracker::process_event(const ouch::Executed& report) {
   return true;
 }
 
+// The engine does not reinstate the order, and its Replace still counts the broken quantity.
+bool OrderTracker::process_event(const ouch::BrokenTrade& report) {
+  count_execution(report.match_number);
+  const std::optional<Order> order =
+      store_.find_executed_order(format_execution_id(report.match_number, report.sided_liquidity));
+  const bool has_date = !report.is_restated;
+  send_report(make_trade_cancel(order, report),
+              has_date
+                  ? std::optional{find_latest_time(report.timestamp, now_ + kMaxGatewayClockSkew)}
+                  : std::nullopt);
+  return true;
+}
+
 bool OrderTracker::process_event(const ouch::SystemEvent& report) {
   is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
   if (report.code == ouch::EventCode::kStartOfDay) {
@@ -138,10 +159,14 @@ bool OrderTracker::process_event(const DayNumber& day) {
   return true;
 }
 
-void OrderTracker::process_execution(std::optional<Order> order, const ouch::Executed& report) {
+void OrderTracker::count_execution(MatchNumber match_number) {
   if (auto& cursor = store_.get_execution_cursor()) {
-    ++cursor->at(to_underlying(get_engine_id(report.match_number)));
+    ++cursor->at(to_underlying(get_engine_id(match_number)));
   }
+}
+
+void OrderTracker::process_execution(std::optional<Order> order, const ouch::Executed& report) {
+  count_execution(report.match_number);
   if (!order) {
     output_.send_report(make_unknown_execution_news(report));
     return;
@@ -201,6 +226,8 @@ void OrderTracker::apply_report(Order& order, const ouch::Executed& report) {
   order.reported_quantity += report.quantity;
   order.reported_notional += compute_notional(static_cast<Price>(report.price), report.quantity);
   order.set_open_quantity(subtract_saturating(order.open_quantity, report.quantity));
+  store_.save_execution(format_execution_id(report.match_number, report.get_sided_liquidity()),
+                        order.key);
   send_report(make_trade_report(order, report), event_time_);
 }
 

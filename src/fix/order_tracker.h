@@ -86,6 +86,7 @@ class OrderTracker final : public ClientListener {
   void on_canceled(const ouch::Canceled& report) override { receive_report(report); }
   void on_rejected(const ouch::Rejected& report) override { receive_report(report); }
   void on_executed(const ouch::Executed& report) override;
+  void on_trade_broken(const ouch::BrokenTrade& report) override;
   void on_system_event(const ouch::SystemEvent& report) override;
   void on_trading_status(const ouch::TradingStatus& report) override {
     events_.emplace_back(report);
@@ -113,8 +114,8 @@ class OrderTracker final : public ClientListener {
   struct Reconciliation {
     ouch::AccountQueryResponse end_marker;
     DayStart day_start;
-    std::deque<ouch::Executed> missed_executions;  // Those not yet applied.
-    std::map<OrderId, RestatedOrder> open_orders;  // Those not yet matched.
+    std::deque<ExecutionReport> missed_executions;  // Those not yet applied.
+    std::map<OrderId, RestatedOrder> open_orders;   // Those not yet matched.
     /// The quantity and notional of today's missed executions that no stored order explains.
     std::map<OrderId, std::pair<Quantity, Money>> unknown_executions;
     bool is_first = false;    // Of this tracker's first OUCH session.
@@ -137,8 +138,8 @@ class OrderTracker final : public ClientListener {
   };
 
   using Event = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
-                             ouch::Rejected, ouch::SystemEvent, ouch::TradingStatus, DayNumber,
-                             std::unique_ptr<Reconciliation>>;
+                             ouch::BrokenTrade, ouch::Rejected, ouch::SystemEvent,
+                             ouch::TradingStatus, DayNumber, std::unique_ptr<Reconciliation>>;
 
   struct Recovery {
     Reconciliation reconciliation;
@@ -150,10 +151,12 @@ class OrderTracker final : public ClientListener {
   template <typename Report>
   bool process_event(const Report& report);
   bool process_event(const ouch::Executed& report);
+  bool process_event(const ouch::BrokenTrade& report);
   bool process_event(const ouch::SystemEvent& report);
   bool process_event(const ouch::TradingStatus& report);
   bool process_event(const DayNumber& day);
   bool process_event(const std::unique_ptr<Reconciliation>& event);
+  void count_execution(MatchNumber match_number);
   void process_execution(std::optional<Order> order, const ouch::Executed& report);
   void apply_report(Order& order, const ouch::Accepted& report);
   void apply_report(Order& order, const ouch::Replaced& report);

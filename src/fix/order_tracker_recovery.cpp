@@ -29,15 +29,16 @@ Duration compute_day_age(const ouch::AccountQueryResponse& answer, WallTime now)
 }
 
 /// Returns the cursor before `executions`, which end at `marker`, unless they span generations.
-std::optional<ouch::ExecutionCursor> find_start_cursor(const std::deque<ouch::Executed>& executions,
-                                                       const ouch::AccountQueryResponse& marker,
-                                                       int generation) {
+std::optional<ouch::ExecutionCursor> find_start_cursor(
+    const std::deque<ExecutionReport>& executions, const ouch::AccountQueryResponse& marker,
+    int generation) {
   std::optional<ouch::ExecutionCursor> cursor = marker.execution_cursor;
-  for (const ouch::Executed& execution : executions) {
-    if (!cursor || get_counter_generation(to_underlying(execution.match_number)) != generation) {
+  for (const ExecutionReport& execution : executions) {
+    const MatchNumber match_number = get_match_number(execution);
+    if (!cursor || get_counter_generation(to_underlying(match_number)) != generation) {
       return std::nullopt;
     }
-    --cursor->at(to_underlying(get_engine_id(execution.match_number)));
+    --cursor->at(to_underlying(get_engine_id(match_number)));
   }
   return cursor;
 }
@@ -300,7 +301,11 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
   for (std::size_t count = 0;
        (count < slice_size_ || !reconciliation.is_cursor_contiguous) && !executions.empty();
        ++count) {
-    process_missed_execution(executions.front(), reconciliation);
+    if (const auto* const report = std::get_if<ouch::Executed>(&executions.front())) {
+      process_missed_execution(*report, reconciliation);
+    } else {
+      process_event(std::get<ouch::BrokenTrade>(executions.front()));
+    }
     executions.pop_front();
   }
   if (!executions.empty()) {

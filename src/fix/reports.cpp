@@ -89,16 +89,41 @@ Message make_execution_report(const Order& order, ExecType type, Message fields)
   return fields;
 }
 
+std::string format_execution_id(MatchNumber match_number, Liquidity sided_liquidity) {
+  return format_enum(match_number) + format_enum(sided_liquidity);
+}
+
 Message make_trade_report(const Order& order, const ouch::Executed& execution) {
-  // Both sides of a match have the same number, and both may belong to this account.
-  Message fields{{Tag::kExecId, format_enum(execution.match_number) +
-                                    format_enum(execution.get_sided_liquidity())},
-                 {Tag::kLastQty, std::to_string(execution.quantity)},
-                 {Tag::kLastPx, format_price(static_cast<Price>(execution.price))}};
+  Message fields{
+      {Tag::kExecId, format_execution_id(execution.match_number, execution.get_sided_liquidity())},
+      {Tag::kLastQty, std::to_string(execution.quantity)},
+      {Tag::kLastPx, format_price(static_cast<Price>(execution.price))}};
   if (!is_auction_report(execution.liquidity)) {  // FIX 4.4 has no value for an auction.
     fields.emplace(Tag::kLastLiquidityInd, execution.liquidity == Liquidity::kAdded ? "1" : "2");
   }
   return make_execution_report(order, ExecType::kTrade, std::move(fields));
+}
+
+Message make_trade_cancel(const std::optional<Order>& order, const ouch::BrokenTrade& report) {
+  using enum Tag;
+  const std::string execution_id = format_execution_id(report.match_number, report.sided_liquidity);
+  Message fields{{kExecId, execution_id + 'B'},
+                 {kExecRefId, execution_id},
+                 {kLastQty, std::to_string(report.broken_quantity)},
+                 {kLastPx, format_price(static_cast<Price>(report.broken_price))}};
+  if (order) {
+    return make_execution_report(*order, ExecType::kTradeCancel, std::move(fields));
+  }
+  fields.insert({{kMsgType, message_type::kExecutionReport},
+                 {kOrderId, kNoOrderId},
+                 {kExecType, format_enum(ExecType::kTradeCancel)},
+                 {kOrdStatus, format_enum(OrderStatus::kDoneForDay)},
+                 {kSymbol, std::string{trim_text(report.symbol)}},
+                 {kSide, format_side(report.side)},
+                 {kLeavesQty, "0"},
+                 {kCumQty, "0"},
+                 {kAvgPx, "0"}});
+  return fields;
 }
 
 Message make_security_status(const ouch::TradingStatus& status) {

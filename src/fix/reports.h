@@ -20,6 +20,7 @@ enum class ExecType : char {
   kExpired = 'C',
   kRestated = 'D',
   kTrade = 'F',
+  kTradeCancel = 'H',
   kOrderStatus = 'I',
 };
 
@@ -49,7 +50,12 @@ void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message
 
 /// Describes `order`. An entry of `fields` overrides the field with the same tag.
 [[nodiscard]] Message make_execution_report(const Order& order, ExecType type, Message fields = {});
+/// Returns the ExecID of a trade. Both sides of a match may belong to one account.
+[[nodiscard]] std::string format_execution_id(MatchNumber match_number, Liquidity sided_liquidity);
 [[nodiscard]] Message make_trade_report(const Order& order, const ouch::Executed& execution);
+/// `order` is absent if it is unknown.
+[[nodiscard]] Message make_trade_cancel(const std::optional<Order>& order,
+                                        const ouch::BrokenTrade& report);
 [[nodiscard]] Message make_security_status(const ouch::TradingStatus& status);
 [[nodiscard]] Message make_restatement(const Order& order, const std::string& text);
 [[nodiscard]] Message make_order_reject(const Order& order, const OrderRejection& rejection);

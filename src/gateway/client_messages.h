@@ -59,6 +59,7 @@ enum class ReportType : std::uint8_t {
                   // If restated from a cursor, also side, symbol, execution_day,
                   // cursor_generation and account_epoch.
                   // If restated, executed_quantity is TradeReport::chain_quantity.
+  kBroken,        // As kExecuted, with side and symbol.
   kCanceled,      // quantity removed; code is the CancelReason.
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
   kMassCanceled,  // side, symbol and firm of the request.

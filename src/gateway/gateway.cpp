@@ -364,7 +364,8 @@ void Gateway::on_control_event(const StreamEvent& event) {
   apply_account_event(event);
   if (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled) {
     ownership_.on_epoch_event(*account, event);
-  } else if (was_gross && account->get_ledger().is_net()) {
+  } else if (event.type == EventType::kTradeBroken ? account->may_count_by_side()
+                                                   : was_gross && account->get_ledger().is_net()) {
     ownership_.reacquire_account(*account);  // The fence replies have each side's counter.
   }
 }
@@ -392,9 +393,7 @@ void Gateway::on_market_changed(const StreamEvent& event) {
 void Gateway::on_stream_reset() {
   sessions_.on_stream_reset();
   accounts_.visit_current([this](Account& account) {
-    if (account.has_ledger()) {
-      ownership_.reacquire_account(account);
-    }
+    ownership_.reacquire_account(account);  // A fence too can precede a skipped break.
   });
 }
 

@@ -17,6 +17,7 @@ enum class EventPosition : std::uint8_t { kAlone, kFirst, kLast, kAny };
 EventPosition classify_event(const StreamEvent& event, const StreamEvent* previous_event) {
   switch (event.type) {
     case kTradeReport:
+    case kTradeBroken:
       return is_maker_report(event.get_body<TradeReport>().liquidity) ? EventPosition::kFirst
                                                                       : EventPosition::kLast;
     case kMarketChanged:
@@ -49,6 +50,7 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kInstrumentStatus:
     case kTradingRulesChanged:
     case kOperatorChanged:
+    case kBreakOrdered:
       return EventPosition::kAlone;
     // Imports, logins and the start of a day have any number of these.
     case kAccountCreated:
@@ -72,7 +74,8 @@ bool is_requested(const StreamEvent& event) {
   }
   return event.type != kTradeReport && event.type != kEpochGranted &&
          event.type != kKillConfirmed && event.type != kCreditRetained &&
-         event.type != kInstrumentStatus && !is_firm_action(event, FirmAction::kConfirmKill);
+         event.type != kInstrumentStatus && event.type != kBreakOrdered &&
+         !is_firm_action(event, FirmAction::kConfirmKill);
 }
 
 /// Exact for an action whose event has all of its arguments. For another, such as an import, the
@@ -90,6 +93,10 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
     requested_event.body = {};
   } else if (event.type == kBalanceSet) {
     requested_event.set_body(BalanceChange{.balance = event.get_body<BalanceChange>().balance});
+  }
+  if (event.type == kTradeBroken) {
+    requested_event =
+        make_event(kBreakOrdered, kNoAccount, event.get_body<TradeBreak>().get_match_number());
   }
   request.event = requested_event;
   const auto hashed_bytes = get_hashed_bytes(request);

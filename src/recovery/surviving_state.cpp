@@ -259,7 +259,7 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
 
 void record_match_numbers(std::span<const StreamEvent> events, MatchNumbers& match_numbers) {
   for (const StreamEvent& event : events) {
-    if (event.type == EventType::kTradeReport) {
+    if (is_execution(event)) {
       const MatchNumber match_number = event.get_body<TradeReport>().match_number;
       MatchNumber& highest = match_numbers[get_engine_id(match_number)];
       highest = std::max(highest, match_number);

@@ -17,6 +17,39 @@
 namespace kestrel {
 namespace {
 
+/// A trade or a break, as the stream would have had it.
+struct Match {
+  MatchNumber match_number{};
+  InstrumentId instrument_id{};
+  std::array<StreamEvent, 2> events;
+};
+
+std::optional<Match> convert_message(Bytes message) {
+  if (get_message_type(message) == MessageType::kBreakReport) {
+    const auto report = load_value<BreakReport>(message);
+    return Match{report.break_number, report.order.instrument_id, report.make_events()};
+  }
+  if (get_message_type(message) != MessageType::kTrade) {
+    return std::nullopt;
+  }
+  const auto trade = load_value<Trade>(message);
+  const auto make_report = [&](const TradeParty& party, Side side, bool is_maker) {
+    return make_event(EventType::kTradeReport, party.account_id,
+                      TradeReport{.match_number = trade.match_number,
+                                  .time = trade.time,
+                                  .order_id = party.order_id,
+                                  .quantity = trade.quantity,
+                                  .price = trade.price,
+                                  .instrument_id = trade.instrument_id,
+                                  .side = side,
+                                  .liquidity = select_liquidity(trade.cross, is_maker)});
+  };
+  return Match{trade.match_number,
+               trade.instrument_id,
+               {make_report(trade.maker, trade.maker_side, /*is_maker=*/true),
+                make_report(trade.taker, trade.taker_side, /*is_maker=*/false)}};
+}
+
 /// Collects every trade that an engine has queued for the sequencer, in its checkpoint or later.
 class TradeRecorder final : public ServiceMachine {
  public:
@@ -32,7 +65,7 @@ class TradeRecorder final : public ServiceMachine {
     return ServiceMachine::apply_command(command, time);
   }
 
-  [[nodiscard]] std::vector<Trade> take_trades() {
+  [[nodiscard]] std::vector<Match> take_trades() {
     collect_trades();
     return std::move(trades_);
   }
@@ -59,10 +92,11 @@ class TradeRecorder final : public ServiceMachine {
     const ByteBuffer bytes = queue.copy_messages(collected_count_);
     for (Bytes messages = bytes; !messages.empty(); ++collected_count_) {
       const Bytes message = consume_message(messages);
-      if (get_message_type(message) != MessageType::kTrade) {
+      const std::optional<Match> match = convert_message(message);
+      if (!match) {
         continue;
       }
-      const auto trade = load_value<Trade>(message);
+      const Match& trade = *match;
       if (!first_unreceived_match_ && collected_count_ >= received_count_) {
         first_unreceived_match_ = trade.match_number;
       }
@@ -78,14 +112,14 @@ class TradeRecorder final : public ServiceMachine {
   std::uint64_t first_count_ = UINT64_MAX;  // Of the messages that precede the collected ones.
   std::uint64_t collected_count_ = 0;
   std::uint64_t v1_offset_ = 0;
-  std::vector<Trade> trades_;
+  std::vector<Match> trades_;
 };
 
 /// What one replica's log shows. An engine's match numbers are consecutive.
 struct EngineLog {
   MatchNumber base_match_number{};  // Precedes the generation's first.
   MatchNumber last_match_number{};
-  std::vector<Trade> trades;                       // Ascending. Trimmed ones are missing.
+  std::vector<Match> trades;                       // Ascending. Trimmed ones are missing.
   bool is_confirmed = false;                       // The sequencer has confirmed every message.
   std::optional<MatchNumber> last_received_match;  // By the surviving sequencer's log.
 };
@@ -196,9 +230,9 @@ Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& 
           return replay_engine(config, genesis, engine_id, *source.disk, received_count, index);
         });
     if (other_log) {  // Otherwise the summary shows whether trades are missing.
-      std::vector<Trade> trades;
+      std::vector<Match> trades;
       std::ranges::set_union(log->trades, other_log->trades, std::back_inserter(trades), {},
-                             &Trade::match_number, &Trade::match_number);
+                             &Match::match_number, &Match::match_number);
       log->trades = std::move(trades);
       log->last_match_number = std::max(log->last_match_number, other_log->last_match_number);
       // A shorter log can end before the last received match.
@@ -296,9 +330,9 @@ class SurvivorFinder {
 };
 
 /// An instrument whose addition was lost is named by its id.
-std::vector<Instrument> list_instruments(const Genesis& genesis, std::span<const Trade> trades) {
+std::vector<Instrument> list_instruments(const Genesis& genesis, std::span<const Match> trades) {
   std::vector<Instrument> instruments = genesis.instruments;
-  for (const Trade& trade : trades) {
+  for (const Match& trade : trades) {
     while (instruments.size() <= to_underlying(trade.instrument_id)) {
       instruments.push_back({*pad_text<Symbol>(fmt::format("#{}", instruments.size()))});
     }
@@ -306,20 +340,11 @@ std::vector<Instrument> list_instruments(const Genesis& genesis, std::span<const
   return instruments;
 }
 
-void append_rows(const Genesis& genesis, std::span<const Trade> trades, std::string& rows) {
+void append_rows(const Genesis& genesis, std::span<const Match> trades, std::string& rows) {
   admin::TradeFormatter formatter{admin::TradeFormat::kCsv, list_instruments(genesis, trades)};
-  for (const Trade& trade : trades) {
-    for (const bool is_maker : {true, false}) {
-      const TradeParty& party = is_maker ? trade.maker : trade.taker;
-      const TradeReport report{.match_number = trade.match_number,
-                               .time = trade.time,
-                               .order_id = party.order_id,
-                               .quantity = trade.quantity,
-                               .price = trade.price,
-                               .instrument_id = trade.instrument_id,
-                               .side = is_maker ? trade.maker_side : trade.taker_side,
-                               .liquidity = select_liquidity(trade.cross, is_maker)};
-      formatter.append_row(make_event(EventType::kTradeReport, party.account_id, report), rows);
+  for (const Match& trade : trades) {
+    for (const StreamEvent& event : trade.events) {
+      formatter.append_row(event, rows);
     }
   }
 }
@@ -337,7 +362,7 @@ Result<std::string> list_engine_executions(const EngineLog& log, SurvivorFinder&
   if (log.last_match_number <= *survivor) {
     return "its log has no voided execution";
   }
-  const std::span trades{std::ranges::upper_bound(log.trades, *survivor, {}, &Trade::match_number),
+  const std::span trades{std::ranges::upper_bound(log.trades, *survivor, {}, &Match::match_number),
                          log.trades.end()};
   append_rows(next_genesis, trades, rows);
   const std::uint64_t first = to_underlying(*survivor) + 1;

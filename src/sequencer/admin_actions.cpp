@@ -64,6 +64,18 @@ void AdminActions::commit_withdrawal(CompletedRequest& request, const StreamEven
   }
 }
 
+// Nothing lies between the two events, so a journal's tail has both or is cut before them.
+void AdminActions::commit_break(CompletedRequest& request, const BreakReport& report) {
+  std::array events = report.make_events();
+  for (const StreamEvent& event : events) {
+    RetainedCredits::retain_break_value(state_, event);
+  }
+  for (StreamEvent& event : events) {
+    publish_and_forward(request, event, select_engines(event));
+    retained_credits_.measure_break(state_, event, select_engines(event));
+  }
+}
+
 // One event blocks the whole firm at every gateway. The controls stop what they approved before it.
 void AdminActions::commit_firm_change(CompletedRequest& request, StreamEvent event) {
   const auto change = event.get_body<FirmChange>();
@@ -188,7 +200,7 @@ bool AdminActions::reset_for_new_day(std::size_t index) {
   const LedgerStore& ledgers = state_.get_ledgers();
   if (index < ledgers.get_count()) {
     const AccountLedger ledger = ledgers.get_ledger(index);
-    if (ledger.filled != Money{}) {
+    if (ledger.may_have_traded_today()) {
       state_.publish_event(
           make_event(kFilledReset, ledger.account_id, FilledReset{ledgers.get_position(index)}));
     }
@@ -271,6 +283,8 @@ EngineMask AdminActions::select_engines(const StreamEvent& event) const {
       return 0;
     case EngineRouting::kInstrumentEngine:
       return EngineMask{1} << to_underlying(event.get_body<Instrument>().engine_id);
+    case EngineRouting::kMatchEngine:
+      return EngineMask{1} << to_underlying(get_engine_id(event.get_body<MatchNumber>()));
     case EngineRouting::kScopeEngines:
       if (const auto scope = event.get_body<TradingScope>(); !scope.is_market()) {
         return EngineMask{1} << to_underlying(scope.engine_id);

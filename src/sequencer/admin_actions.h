@@ -30,6 +30,8 @@ class AdminActions {
   /// The amount is reserved, or the account is killed and has it available. Records the outcome in
   /// `request`.
   void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
+  /// Publishes both events of the break, and records them in `request`.
+  void commit_break(CompletedRequest& request, const BreakReport& report);
   /// Prepares one account, instrument or balance for a market open. Returns false, and does
   /// nothing, if `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index);

@@ -117,6 +117,15 @@ void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
   commands_.send_due_replies(engine);
 }
 
+// The reply now awaits every engine, because each event is a control.
+void AdminProcessor::on_break_report(const BreakReport& report) {
+  CompletedRequest request = breaks_.complete_break(report.order.match_number);
+  const Sequence order_sequence = request.sequence;
+  actions_.commit_break(request, report);
+  request_log_.add_request(request, /*keeps_min_count=*/request.refused_index != 0);
+  commands_.extend_replies(order_sequence, request);
+}
+
 void AdminProcessor::on_channel_closed(NodeId peer) {
   if (const auto batch = batches_.find(peer); batch != batches_.end()) {
     batch->second.clear();
@@ -172,6 +181,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   save_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
   save_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
+  save_optional_section(checkpoint, SectionTag::kTradeBreaks, breaks_);
   save_optional_section(checkpoint, SectionTag::kUsageMeasurements,
                         actions_.get_retained_credits());
 }
@@ -186,6 +196,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kActionTimes, action_times_);
   load_optional_section(checkpoint, SectionTag::kAwaitedBounds, awaited_bounds_);
   load_optional_section(checkpoint, SectionTag::kKillAuditRows, kill_audit_rows_);
+  load_optional_section(checkpoint, SectionTag::kTradeBreaks, breaks_);
   load_optional_section(checkpoint, SectionTag::kUsageMeasurements,
                         actions_.get_retained_credits());
 }
@@ -223,6 +234,9 @@ void AdminProcessor::apply_part(std::size_t index) {
   if (event->type == EventType::kWithdrawal) {
     return begin_withdrawal(*event);
   }
+  if (event->type == EventType::kBreakOrdered) {
+    return begin_break(*event);
+  }
   if (is_market_open(*event)) {
     active_->market_open = *event;
     if (active_->batch[index].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
@@ -251,6 +265,7 @@ void AdminProcessor::prepare_market_open(std::size_t index) {
     return complete_active_request(kRepeatedDayStart);
   }
   if (!actions_.reset_for_new_day(index)) {
+    breaks_.start_day();
     actions_.commit_event(active_->outcome, active_->market_open);
     complete_active_request(kOk);
   }
@@ -278,7 +293,9 @@ void AdminProcessor::admit_request() {
 
 // Returns false if the id of `request` is new.
 bool AdminProcessor::answer_duplicate(NodeId peer, const CompletedRequest& request) {
-  if (const CompletedRequest* completed = request_log_.find_request(request)) {
+  const CompletedRequest* completed = request_log_.find_request(request);
+  completed = completed != nullptr ? completed : breaks_.find_pending_request(request);
+  if (completed != nullptr) {
     if (completed->request_hash == request.request_hash) {
       commands_.reply_when_applied(peer, *completed, true);
     } else {
@@ -308,6 +325,10 @@ RequestStatus AdminProcessor::check_admission() const {
   if ((event.type == EventType::kAccountReinstated ||
        is_firm_action(event, FirmAction::kReinstate)) &&
       !actions_.are_kills_confirmed()) {
+    return kUnavailable;
+  }
+  // The break's events must precede the reset of `filled`.
+  if (is_market_open(event) && breaks_.has_pending_breaks()) {
     return kUnavailable;
   }
   return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);
@@ -350,6 +371,19 @@ void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
   }
   actions_.commit_withdrawal(active_->outcome, event);
   complete_active_request(active_->outcome.status);
+}
+
+void AdminProcessor::begin_break(const StreamEvent& event) {
+  const MatchNumber match_number = event.get_body<BreakOrder>().match_number;
+  if (const RequestStatus status = breaks_.check_match(match_number); status != kOk) {
+    return complete_active_request(status);
+  }
+  CompletedRequest& outcome = active_->outcome;
+  outcome.request_date = request_log_.select_storage_date(outcome, get_date(active_->time.wall));
+  actions_.commit_event(outcome, event);
+  breaks_.add_pending_break(match_number, outcome);
+  commands_.reply_when_applied(active_->peer, outcome, false);
+  end_active_request();
 }
 
 // Until here, `request.refused_index` is the attempt id.

@@ -12,6 +12,7 @@
 #include "sequencer/awaited_bounds.h"
 #include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
+#include "sequencer/trade_breaks.h"
 
 namespace kestrel {
 
@@ -38,6 +39,7 @@ class AdminProcessor {
   void on_usage_report(NodeId engine, const UsageReport& report) {
     actions_.on_usage_report(engine, report);
   }
+  void on_break_report(const BreakReport& report);
   void on_channel_closed(NodeId peer);
   void on_view_started(const ViewGap& gap) { action_times_.on_view_started(gap); }
   /// Ends an open day, as if the risk desk had asked for it.
@@ -88,6 +90,7 @@ class AdminProcessor {
   [[nodiscard]] RequestStatus check_admission() const;
   void record_ordered_action();
   void begin_withdrawal(const StreamEvent& event);
+  void begin_break(const StreamEvent& event);
   void complete_request(NodeId peer, CompletedRequest request, std::size_t refused_index = 0);
   void complete_active_request(RequestStatus status, std::size_t refused_index = 0);
   void refuse_active_request(RequestStatus status);
@@ -103,6 +106,7 @@ class AdminProcessor {
   ActionTimes action_times_;
   AwaitedBounds awaited_bounds_;
   KillAuditRows kill_audit_rows_;
+  TradeBreaks breaks_;
   std::map<NodeId, Batch> batches_;  // What each peer has sent of its next request.
   std::optional<ActiveRequest> active_;
   std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_{XXH3_createState(),

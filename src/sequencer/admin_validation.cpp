@@ -83,6 +83,8 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
       return kOk;
     case EventType::kAccountReinstated:
       return kOk;
+    case EventType::kBreakOrdered:
+    case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kFilledReset:
@@ -250,11 +252,14 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return complete_rules_change(event, state);
     case EventType::kOperatorChanged:
       return complete_operator_change(event, request, state);
+    case EventType::kBreakOrdered:
+      return check_break_order(event.get_body<BreakOrder>(), state);
     case EventType::kInstrumentStatus:
     case EventType::kCreditRetained:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
     case EventType::kFirmAssigned:
+    case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:

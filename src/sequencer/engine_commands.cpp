@@ -71,6 +71,17 @@ void EngineCommands::raise_reply_sequence(Sequence old_sequence, Sequence new_se
   }
 }
 
+void EngineCommands::extend_replies(Sequence old_sequence, const CompletedRequest& request) {
+  for (PendingReply& pending : pending_replies_) {
+    if (pending.reply.sequence == old_sequence) {
+      pending.reply.sequence = request.sequence;
+      pending.reply.unconfirmed_engines =
+          select_unconfirmed_engines(request.sequence, request.engine_mask);
+      send_reply(pending);
+    }
+  }
+}
+
 // Past the capacity the reply is left to a retry: a kill switch is never refused for capacity.
 void EngineCommands::reply_when_applied(NodeId peer, const CompletedRequest& request,
                                         bool is_duplicate) {

@@ -30,6 +30,8 @@ class EngineCommands {
   /// Gives the withheld replies that have `old_sequence` the later `new_sequence`. They are sent
   /// if every engine has confirmed `old_sequence`.
   void raise_reply_sequence(Sequence old_sequence, Sequence new_sequence);
+  /// Makes the withheld replies that have `old_sequence` await the later commands of `request`.
+  void extend_replies(Sequence old_sequence, const CompletedRequest& request);
   void reply_when_applied(NodeId peer, const CompletedRequest& request, bool is_duplicate);
 
   /// Returns whether each of `engines` has applied its commands through `sequence`.

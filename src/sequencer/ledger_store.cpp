@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "wire/stream_messages.h"
+#include "wire/trade_break.h"
 
 namespace kestrel {
 
@@ -105,6 +106,12 @@ void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {
   const bool is_applied = apply_event(ledger, event);
   KESTREL_ASSERT(is_applied, "event {} does not follow its account's chain", event.sequence);
   heads_[index].copy_from(ledger);
+  if (event.type == EventType::kTradeBroken) {
+    const auto execution = event.get_body<TradeBreak>();
+    const Money value = execution.get_value();
+    heads_[index].position -= is_buy(execution.side) ? value : Money{} - value;
+    count_execution(index, execution.break_number);
+  }
   ledgers_[index] = ledger;
   firm_ids_[index] = ledger.firm_id;
 }

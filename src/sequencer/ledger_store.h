@@ -44,9 +44,7 @@ class LedgerStore {
     const Money value = compute_notional(report.price, report.quantity);
     head.position += report.side == Side::kBuy ? value : Money{-value.units};
     head.set_link(event.sequence, event.owner);
-    if (!execution_counts_.empty()) [[likely]] {
-      execution_counts_.at(to_underlying(get_engine_id(report.match_number))).add_execution(index);
-    }
+    count_execution(index, report.match_number);
   }
 
   /// Returns kNoAccountIndex for an unknown account.
@@ -105,6 +103,11 @@ class LedgerStore {
                                            : base_sequence_ + head.get_sequence_offset();
   }
   void link_control_event(AccountIndex index, StreamEvent& event);
+  [[gnu::always_inline]] void count_execution(AccountIndex index, MatchNumber match_number) {
+    if (!execution_counts_.empty()) [[likely]] {
+      execution_counts_.at(to_underlying(get_engine_id(match_number))).add_execution(index);
+    }
+  }
 
   Sequence base_sequence_;
   AccountIndexMap indexes_;

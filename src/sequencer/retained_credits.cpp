@@ -44,6 +44,24 @@ void RetainedCredits::begin_measurement(ExchangeState& state, const StreamEvent&
       .sequence = state.get_last_sequence() + 1, .awaited_engines = engines, .max_use = max_use};
 }
 
+void RetainedCredits::retain_break_value(ExchangeState& state, const StreamEvent& event) {
+  if (const AccountLedger ledger = *state.find_ledger(event.account_id); ledger.is_net()) {
+    retain_credit(state, event.account_id,
+                  add_saturating(compute_max_use(ledger, ExposureMode::kNet, state),
+                                 event.get_body<TradeBreak>().get_value()));
+  }
+}
+
+void RetainedCredits::measure_break(const ExchangeState& state, const StreamEvent& event,
+                                    EngineMask engines) {
+  if (const AccountLedger ledger = *state.find_ledger(event.account_id); ledger.is_net()) {
+    measurements_[event.account_id] = {
+        .sequence = event.sequence,
+        .awaited_engines = engines,
+        .max_use = compute_max_use(ledger, ExposureMode::kNet, state)};
+  }
+}
+
 void RetainedCredits::on_usage_report(ExchangeState& state, EngineId engine_id,
                                       const UsageReport& report) {
   const auto entry = measurements_.find(report.account_id);

@@ -21,6 +21,10 @@ class RetainedCredits {
   /// `event` is a kBalanceSet or kExposureModeSet, and is the next to be published. It will be
   /// forwarded to `engines`.
   void begin_measurement(ExchangeState& state, const StreamEvent& event, EngineMask engines);
+  /// `event` is a kTradeBroken, which can raise a net account's use by its value. The first
+  /// precedes its publication, and the second follows that and its forwarding to `engines`.
+  static void retain_break_value(ExchangeState& state, const StreamEvent& event);
+  void measure_break(const ExchangeState& state, const StreamEvent& event, EngineMask engines);
   void on_usage_report(ExchangeState& state, EngineId engine_id, const UsageReport& report);
   /// The account's use is known to be within its balance.
   void release_credit(ExchangeState& state, AccountId account_id);

@@ -56,6 +56,7 @@ class Sequencer final : public Service {
   void on_message(NodeId engine, const CommandApplied& confirmation);
   void on_message(NodeId engine, const StatusReport& report);
   void on_message(NodeId engine, const UsageReport& report);
+  void on_message(NodeId /*engine*/, const BreakReport& report) { admin_.on_break_report(report); }
   void on_message(NodeId /*engine*/, const Trade& trade) { on_trade(trade); }
   void on_trade(const Trade& trade);
   void add_report(const Trade& trade, const TradeParty& party, Side side, bool is_maker);

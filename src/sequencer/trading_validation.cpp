@@ -58,6 +58,25 @@ RequestStatus complete_trading_action(StreamEvent& event, const ExchangeState& s
   return action.kind == kUncross ? check_uncross(action.scope, state) : kOk;
 }
 
+RequestStatus check_break_order(const BreakOrder& order, const ExchangeState& state) {
+  if (order.day_number == BreakOrder::kBrokenEarlier) {
+    return kAlreadyBroken;
+  }
+  if (order.quantity == 0 || order.day_number != state.get_market().day_number) {
+    return kUnknownMatch;
+  }
+  if (!state.find_ledger(order.buyer.account_id) || !state.find_ledger(order.seller.account_id)) {
+    return kUnknownAccount;
+  }
+  const Instrument* const instrument =
+      state.get_reference_data().find_instrument(order.instrument_id);
+  return instrument != nullptr && instrument->engine_id == get_engine_id(order.match_number) &&
+                 order.quantity <= kMaxQuantity && order.price <= kMaxPrice &&
+                 !is_buy(order.sell_side)
+             ? kOk
+             : kInvalidArgument;
+}
+
 RequestStatus complete_rules_change(StreamEvent& event, const ExchangeState& state) {
   auto change = event.get_body<TradingRulesChange>();
   if (!complete_scope(change.scope, state)) {

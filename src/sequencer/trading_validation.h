@@ -8,5 +8,7 @@ namespace kestrel {
 
 [[nodiscard]] RequestStatus complete_trading_action(StreamEvent& event, const ExchangeState& state);
 [[nodiscard]] RequestStatus complete_rules_change(StreamEvent& event, const ExchangeState& state);
+/// The sequencer cannot compare the terms with the trade. It checks that every node can apply them.
+[[nodiscard]] RequestStatus check_break_order(const BreakOrder& order, const ExchangeState& state);
 
 }  // namespace kestrel

@@ -19,7 +19,7 @@ namespace kestrel {
 [[nodiscard]] inline AccountChange combine_changes(const AccountChange& earlier,
                                                    const AccountChange& later) {
   return {earlier.balance + later.balance,
-          later.has_reset ? later.filled : std::min(earlier.filled + later.filled, kMaxFilled),
+          later.has_reset ? later.filled : add_saturating(earlier.filled, later.filled),
           earlier.has_reset || later.has_reset};
 }
 

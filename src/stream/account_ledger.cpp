@@ -70,6 +70,11 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
       ledger.filled = {};
       ledger.carried_position = event.get_body<FilledReset>().carried_position;
       break;
+    case EventType::kTradeBroken:  // `consumed` stays, because the order is not reinstated.
+      ledger.filled =
+          add_saturating(ledger.filled, Money{} - event.get_body<TradeBreak>().get_value());
+      ++ledger.break_count;
+      break;
     case EventType::kTradeReport:
     case EventType::kMassCancelOrdered:
     case EventType::kLoginDisabled:
@@ -85,6 +90,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kInstrumentLimitsSet:
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
+    case EventType::kBreakOrdered:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
       break;

@@ -35,7 +35,8 @@ struct AccountLedger {
   Flag is_kill_pending = false;  // `is_killed` is set, but an engine may still accept its orders.
   Flag is_killed_by_firm =
       false;  // Only its firm's operators have killed it, so they may reinstate it.
-  std::array<std::uint8_t, 4> padding{};
+  std::array<std::uint8_t, 2> padding{};
+  BreakCount break_count = 0;
 
   bool operator==(const AccountLedger&) const = default;
 
@@ -47,6 +48,8 @@ struct AccountLedger {
   }
 
   [[nodiscard]] bool is_net() const { return limits.exposure_mode == ExposureMode::kNet; }
+  /// Breaks can return `filled` to 0.
+  [[nodiscard]] bool may_have_traded_today() const { return filled != Money{} || break_count != 0; }
   [[nodiscard]] bool is_kill_confirmed() const { return is_killed && !is_kill_pending; }
 
   [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {
@@ -69,6 +72,11 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event);
 /// account in net mode.
 inline void add_fill(Money& filled, const TradeReport& report) {
   filled = std::min(filled + compute_notional(report.price, report.quantity), kMaxFilled);
+}
+
+/// Returns `filled` + `change`, unless `filled` has saturated.
+[[nodiscard]] inline Money add_saturating(Money filled, Money change) {
+  return filled == kMaxFilled ? filled : std::min(filled + change, kMaxFilled);
 }
 
 /// Applies one of the account's events. Returns false, and changes nothing, unless `event` directly

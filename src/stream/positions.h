@@ -6,6 +6,7 @@
 #include <map>
 
 #include "wire/stream_messages.h"
+#include "wire/trade_break.h"
 
 namespace kestrel {
 
@@ -28,10 +29,12 @@ class PositionTable {
   void apply_event(const StreamEvent& event) {
     if (event.type == EventType::kFilledReset) {
       positions_.clear();
-    } else if (event.type == EventType::kTradeReport) {
+    } else if (is_execution(event)) {
       const auto report = event.get_body<TradeReport>();
       Position& position = positions_[report.instrument_id];
-      (is_buy(report.side) ? position.bought_quantity : position.sold_quantity) += report.quantity;
+      auto& quantity = is_buy(report.side) ? position.bought_quantity : position.sold_quantity;
+      quantity = event.type == EventType::kTradeBroken ? quantity - report.quantity
+                                                       : quantity + report.quantity;
     }
   }
 

@@ -45,6 +45,8 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
       return {event.type, {}, to_underlying(event.get_body<FirmChange>().firm.id)};
     case EventType::kOperatorChanged:
       return {event.type, event.get_body<Operator>().name, 0};
+    case EventType::kBreakOrdered:
+    case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:
@@ -114,6 +116,8 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kOperatorChanged:
       operator_table_.set_operator(event.get_body<Operator>());
       break;
+    case EventType::kBreakOrdered:
+    case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:

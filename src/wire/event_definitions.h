@@ -5,6 +5,7 @@
 
 #include "wire/operator.h"
 #include "wire/stream_event.h"
+#include "wire/trade_break.h"
 #include "wire/trading_events.h"
 
 // The table of stream events. A new EventType fails to compile here, and then in each switch or
@@ -23,6 +24,7 @@ enum class EngineRouting : std::uint8_t {
   kNone,
   kInstrumentEngine,
   kScopeEngines,  // Those of the TradingScope with which the body starts.
+  kMatchEngine,   // That of the MatchNumber with which the body starts.
   kAllEngines,
   kControl,  // All engines. It invalidates the account's earlier approvals and withdrawal
              // decisions.
@@ -126,6 +128,11 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
     case EventType::kFirmChanged:
       return visitor(
           EventDefinition<FirmChange>{{"firm_changed", kReference, kAllEngines, kAdmin}});
+    case EventType::kBreakOrdered:
+      return visitor(
+          EventDefinition<BreakOrder>{{"break_ordered", kReference, kMatchEngine, kAdmin}});
+    case EventType::kTradeBroken:
+      return visitor(EventDefinition<TradeBreak>{{"trade_broken", kAccount, kControl, kSequencer}});
     case EventType::kCreditRetained:
       return visitor(
           EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});

@@ -43,16 +43,17 @@ using GatewayToEngine =
                 SupersededEnterRequest, OrderLabel>;
 using SequencerToEngine = MessageList<EngineCommand, FirmControl>;
 
-using EngineToSequencer = MessageList<Trade, CommandApplied, StatusReport, UsageReport>;
+using EngineToSequencer =
+    MessageList<Trade, CommandApplied, StatusReport, UsageReport, BreakReport>;
 using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;
 using AdminToSequencer = MessageList<AdminRequest, OrderedAdminRequest, ActionTimeRequest,
                                      AuditRowPart, AuditRowRelease>;
 
-using EngineToGateway =
-    MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply, CredentialReply,
-                OrderIdReply, SupersededOrderResponse, PagedFenceReply, RestatementEnd>;
+using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
+                                    CredentialReply, OrderIdReply, SupersededOrderResponse,
+                                    PagedFenceReply, RestatementEnd, BrokenExecution>;
 using SequencerToGateway = MessageList<ConditionalLoginReply, AcquireReply, TokenAcquireReply,
                                        WithdrawalRequest, AdminReply>;
 using SequencerToAdmin = MessageList<AdminReply, ActionTimeReply>;

@@ -74,9 +74,11 @@ enum class MessageType : std::uint8_t {
   kRestatementEnd = 57,
   // Engine to sequencer.
   kStatusReport = 72,
-  kUsageReport = 88,  // Engine to sequencer.
-  kFirmControl = 89,  // Sequencer to engine.
-  kOrderLabel = 102,  // Gateway to engine.
+  kUsageReport = 88,      // Engine to sequencer.
+  kFirmControl = 89,      // Sequencer to engine.
+  kBreakReport = 96,      // Engine to sequencer.
+  kBrokenExecution = 97,  // Engine to gateway.
+  kOrderLabel = 102,      // Gateway to engine.
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

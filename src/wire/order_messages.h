@@ -329,6 +329,23 @@ consteval bool check_any_bytes_are_valid<OrderResponse>() {
   return true;
 }
 
+/// One side of a broken match. Like an execution, it goes to the gateway of the account's fence. It
+/// is no OrderResponse, because it changes no order and releases nothing.
+struct BrokenExecution {
+  MessageType type = MessageType::kBrokenExecution;
+  Side side{};
+  Liquidity liquidity{};
+  std::uint8_t padding = 0;
+  AccountId account_id{};
+  Epoch epoch{};
+  MatchNumber match_number{};  // Of the broken match.
+  OrderId order_id{};
+  Quantity quantity = 0;
+  Price price{};
+  InstrumentId instrument_id{};
+  std::uint16_t tail_padding = 0;
+};
+
 /// One of the resting orders that precede a FenceReply or follow a PagedFenceReply.
 struct OpenOrder {
   MessageType type = MessageType::kOpenOrder;
@@ -358,13 +375,15 @@ struct FenceReply {
   AccountId account_id{};
   Epoch epoch{};
   MoneyCounter net_reserved;
-  std::uint64_t execution_count = 0;  // The account's trade reports at this engine, ever.
-  MatchNumber last_match_number{};    // Of the newest of them; 0 for none.
-  OrderId highest_order_id{};         // Of the day `day_number`.
+  std::uint64_t execution_count =
+      0;                            // The account's trade reports and breaks at this engine, ever.
+  MatchNumber last_match_number{};  // Of the newest of them; 0 for none.
+  OrderId highest_order_id{};       // Of the day `day_number`.
   std::uint32_t day_number = 0;
   std::uint64_t day_execution_count = 0;       // That day's share of `execution_count`.
   std::uint32_t superseded_request_count = 0;  // 0 since RuleVersion::kRelease040.
-  std::uint32_t refill_milliseconds = 0;       // What remains of the newest RateLimitUpdate's.
+  std::uint16_t refill_milliseconds = 0;       // What remains of the newest RateLimitUpdate's.
+  BreakCount break_count = 0;                  // The breaks in `execution_count`.
   /// For net exposure: what one side has reserved, less what it has released, less the value that
   /// the other side has executed. The day's exposure is `buy_counter` - `carried_counter` for buys,
   /// and `sell_counter` + `carried_counter` for sells.

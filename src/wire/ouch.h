@@ -37,6 +37,7 @@ inline constexpr std::size_t kMaxPacketSize =
     requires(Message message) { message.execution_cursor; } ? soup::kMaxPacketSize
     : requires(Message message) { message.execution_time; } ? 104
     : requires(Message message) { message.post_only; }      ? 104
+    : requires(Message message) { message.broken_price; }   ? 104
                                                             : 80;
 
 namespace detail {

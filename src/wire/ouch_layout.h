@@ -130,6 +130,14 @@ struct Layout<Executed> : LayoutConstants<'E', 34, Appendage::kRequired> {
 };
 
 template <>
+struct Layout<BrokenTrade> : LayoutConstants<'B', 36, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.match_number, message.reason,
+                    message.client_order_id);
+  }
+};
+
+template <>
 struct Layout<Rejected> : LayoutConstants<'J', 29, Appendage::kOmittedIfEmpty> {
   static auto get_fields(auto& message) {
     return std::tie(message.timestamp, message.order_id, message.reason, message.client_order_id);

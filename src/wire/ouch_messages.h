@@ -20,7 +20,8 @@ namespace kestrel::ouch {
 using RawPrice = std::uint64_t;   // Units of 1/10,000.
 using Timestamp = std::uint64_t;  // Nanoseconds since midnight UTC.
 
-/// For each engine id, the number of Executed reports that an account has ever had there.
+/// For each engine id, the number of Executed and BrokenTrade reports that an account has ever had
+/// there.
 using ExecutionCursor = std::array<std::uint64_t, kMaxEngineCount>;
 using Firm = PaddedText<4>;
 
@@ -116,6 +117,10 @@ enum class OptionTag : std::uint8_t {
   kPositionQuery = 142,
   kBoughtQuantity = 143,
   kSoldQuantity = 144,
+  kBrokenTrades = 150,
+  kBrokenQuantity = 151,
+  kBrokenPrice = 152,
+  kBrokenLiquidity = 153,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -216,6 +221,7 @@ struct AccountQuery {
   std::optional<OptionTag> unsupported_option;
   bool is_of_current_day = false;  // With `is_restated` and no cursor, requests today's executions.
   std::optional<Symbol> position_symbol;  // Requests the day's position in it.
+  bool reports_breaks = false;  // With `is_restated`: the client counts BrokenTrade in its cursor.
 
   bool operator==(const AccountQuery&) const = default;
 };
@@ -330,6 +336,27 @@ struct Executed {
   }
 };
 
+/// The exchange has voided an execution. Its order keeps its open and executed quantities.
+struct BrokenTrade {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  MatchNumber match_number{};
+  char reason = 'S';                                    // Supervisory.
+  ClientOrderId client_order_id = kBlankClientOrderId;  // Always blank.
+  std::uint8_t account_index = 0;
+  bool is_restated = false;
+  bool is_of_current_day = false;  // Only if `is_restated`.
+  // The terms of the execution.
+  Side side = Side::kBuy;
+  Symbol symbol = kBlankSymbol;
+  Quantity broken_quantity = 0;
+  RawPrice broken_price = 0;
+  Liquidity sided_liquidity = Liquidity::kAdded;  // See Executed::get_sided_liquidity.
+  std::optional<std::uint8_t> cursor_generation;  // As in Executed, of the break.
+
+  bool operator==(const BrokenTrade&) const = default;
+};
+
 struct Rejected {
   Timestamp timestamp = 0;
   OrderId order_id{};
@@ -396,7 +423,8 @@ struct TradingStatus {
 
 using Request = std::variant<EnterOrder, CancelOrder, ReplaceOrder, MassCancel, AccountQuery,
                              ModifyOrder, DisableOrderEntry, EnableOrderEntry>;
-using Report = std::variant<Accepted, Executed, Canceled, Replaced, Rejected, MassCancelResponse,
-                            AccountQueryResponse, SystemEvent, Modified, TradingStatus>;
+using Report =
+    std::variant<Accepted, Executed, Canceled, Replaced, Rejected, MassCancelResponse,
+                 AccountQueryResponse, SystemEvent, Modified, TradingStatus, BrokenTrade>;
 
 }  // namespace kestrel::ouch

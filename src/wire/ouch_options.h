@@ -30,6 +30,14 @@ void visit_options(auto& message, auto&& visitor) {
     visitor(OptionTag::kExecutionTime, message.execution_time);
     visitor(OptionTag::kCursorGeneration, message.cursor_generation);
   }
+  if constexpr (requires { message.broken_quantity; }) {
+    visitor(OptionTag::kSide, message.side);
+    visitor(OptionTag::kSymbol, message.symbol);
+    visitor(OptionTag::kBrokenQuantity, message.broken_quantity);
+    visitor(OptionTag::kBrokenPrice, message.broken_price);
+    visitor(OptionTag::kBrokenLiquidity, message.sided_liquidity);
+    visitor(OptionTag::kCursorGeneration, message.cursor_generation);
+  }
   if constexpr (requires { message.is_auction_buy; }) {
     visitor(OptionTag::kAuctionBuy, message.is_auction_buy);
   }
@@ -58,6 +66,7 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.is_balance_query; }) {
     visitor(OptionTag::kBalanceQuery, message.is_balance_query);
     visitor(OptionTag::kPositionQuery, message.position_symbol);
+    visitor(OptionTag::kBrokenTrades, message.reports_breaks);
   }
   if constexpr (requires { message.balance; }) {
     visitor(OptionTag::kBalance, message.balance);
@@ -105,6 +114,13 @@ void write_option(std::byte*& output, OptionTag tag, std::unsigned_integral auto
   if (value != 0) {
     write_tagged_fields(output, tag, value);
   }
+}
+
+/// A value without an "absent" state is always written.
+template <typename Value>
+  requires std::is_enum_v<Value> || std::same_as<Value, Symbol>
+void write_option(std::byte*& output, OptionTag tag, const Value& value) {
+  write_tagged_fields(output, tag, value);
 }
 
 template <typename Value>

@@ -2,6 +2,25 @@
 
 namespace kestrel {
 
+std::array<StreamEvent, 2> BreakReport::make_events() const {
+  const auto make_party_event = [&](BreakOrder::Party party, Side side, Liquidity liquidity) {
+    TradeBreak body{.break_number = break_number,
+                    .time = time,
+                    .order_id = party.order_id,
+                    .quantity = order.quantity,
+                    .price = order.price,
+                    .instrument_id = order.instrument_id,
+                    .side = side,
+                    .liquidity = liquidity};
+    body.set_match_number(order.match_number);
+    return make_event(EventType::kTradeBroken, party.account_id, body);
+  };
+  const StreamEvent buy = make_party_event(order.buyer, Side::kBuy, order.buy_liquidity);
+  const StreamEvent sell =
+      make_party_event(order.seller, order.sell_side, get_opposite_liquidity(order.buy_liquidity));
+  return is_maker_report(order.buy_liquidity) ? std::array{buy, sell} : std::array{sell, buy};
+}
+
 const char* describe_status(RequestStatus status) {
   switch (status) {
     case RequestStatus::kOk:
@@ -72,6 +91,10 @@ const char* describe_status(RequestStatus status) {
       return "the accounts belong to different firms";
     case RequestStatus::kFirmBlocked:
       return "an account cannot join or leave a firm that is suspended or killed";
+    case RequestStatus::kUnknownMatch:
+      return "the current trading day has no such match";
+    case RequestStatus::kAlreadyBroken:
+      return "the match is broken already";
     case RequestStatus::kDefaultFirmLimit:
       return "the default firm cannot have a limit; move its accounts to a named firm";
     case RequestStatus::kUnknownOperator:

@@ -10,6 +10,7 @@
 #include "wire/message_type.h"
 #include "wire/operator.h"
 #include "wire/stream_event.h"
+#include "wire/trade_break.h"
 #include "wire/trading_events.h"
 
 // Messages on the sequencer's channels to engines, gateways and admin nodes.
@@ -38,6 +39,18 @@ struct Trade {
   Price price{};
   TradeParty maker;
   TradeParty taker;
+};
+
+/// The engine has applied a kBreakOrdered. It is in order with the engine's trades.
+struct BreakReport {
+  MessageType type = MessageType::kBreakReport;
+  std::array<std::uint8_t, 7> padding{};
+  MatchNumber break_number{};
+  WallTime time;
+  BreakOrder order;
+
+  /// Returns the kTradeBroken events, the maker's first.
+  [[nodiscard]] std::array<StreamEvent, 2> make_events() const;
 };
 
 /// Forwards an event that has an EngineRouting. No two commands share a sequence.
@@ -148,7 +161,7 @@ struct WithdrawalDecision {
 };
 
 /// Which part of an existing instrument a kInstrumentChanged request replaces.
-enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands };
+enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands, kSetTickSize, kDelist };
 
 /// The fields of AccountLimits or of a Credential that a request leaves at their current values.
 struct KeptFields {
@@ -210,6 +223,10 @@ static_assert(sizeof(AdminRequest) == 96, "stored logs and checkpoints have this
 [[nodiscard]] inline auto get_hashed_bytes(AdminRequest request) {
   request.request_hour = {};
   request.operator_id = {};
+  if (request.event.type == EventType::kBreakOrdered) {  // A later day has no terms for the match.
+    request.event = make_event(request.event.type, request.event.account_id,
+                               request.event.get_body<MatchNumber>());
+  }
   return load_value<std::array<std::byte, offsetof(AdminRequest, request_id_high)>>(
       to_bytes(request));
 }

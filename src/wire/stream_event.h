@@ -31,6 +31,7 @@ enum class EventType : std::uint8_t {
   kExposureModeSet = 17,
   kFirmAssigned = 24,
   kSettingLinked = 25,
+  kTradeBroken = 32,
   // Reference data: `account_id` is kNoAccount.
   kInstrumentChanged = 64,
   kCredentialChanged,
@@ -45,6 +46,7 @@ enum class EventType : std::uint8_t {
   kFirmChanged = 88,
   kCreditRetained = 89,
   kOperatorChanged = 90,
+  kBreakOrdered = 104,  // Both kTradeBroken events follow once the engine has applied it.
 };
 
 struct TradeReport {

@@ -7,7 +7,7 @@ import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from kestrel_client import Canceled, RejectReason
+from kestrel_client import BrokenTrade, Canceled, RejectReason
 from support.browser import start_browser
 from support.cluster import kill_nodes
 from support.recovery import start_new_generation
@@ -220,6 +220,9 @@ def test_market_page_shows_prices_depth_and_trades(cluster, console):
     console.wait_for_text("#recent-trades", rf"101.00\s+4\s+{match_number}")
     for size in [(1280, 720), (375, 667)]:
         wait_for_value(lambda: console.find_clipped_elements(*size), [])
+    console.confirm_action("#break-control button", match_number=str(match_number))
+    taker.expect_report(BrokenTrade, match_number=match_number)
+    wait_for_value(lambda: str(match_number) in console.read_text("#recent-trades"), False)
     kill_nodes(cluster.get_nodes("engine-0"))
     console.wait_for_text("#price-gaps", "no answer from engine 0")
 

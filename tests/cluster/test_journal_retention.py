@@ -97,6 +97,35 @@ def test_past_balance_needs_no_event_before_its_day(start_exchange, first_day_ac
     assert fetch_filled(desk, 1, second_close) == format_price(2 * PRICE)
 
 
+def test_each_retained_day_is_exported_across_generations(start_exchange):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1",
+                             "stream.retention_event_count=256")
+    desk = RiskDesk(cluster)
+    generate_reports(cluster, 20_000)
+    roll_day(desk)
+    trim_first_file(cluster)
+    roll_day(desk)
+    generate_reports(cluster, 2, account_id=1)
+    roll_day(desk)
+    roll_day(desk)
+    generate_reports(cluster, 4, account_id=1)
+    start_generation(cluster)
+    generate_reports(cluster, 2, account_id=2)
+    roll_day(desk)
+    generate_reports(cluster, 8, account_id=1)
+
+    def count_rows(day_number, *arguments):
+        return len(desk.export_trades("--day-number", day_number, *arguments))
+
+    wait_for_value(lambda: count_rows(6), 8)
+    assert (count_rows(5), count_rows(4)) == (6, 0)
+    assert [count_rows(day_number, "--account-id", 1) for day_number in [3, 4, 5]] == [2, 0, 4]
+    for options, text in [("1", "trade journal"), ("0", "current day"), ("7", "current day"),
+                          ("6 --follow", "at most one")]:
+        command = f"trades export --day-number {options}"
+        assert text in desk.run_command(command, expected_exit_code=1).stderr
+
+
 def test_balance_and_history_reach_earlier_generations(start_exchange):
     cluster = start_exchange(*SMALL_FILES)
     desk = RiskDesk(cluster)

@@ -16,6 +16,10 @@ constexpr int kMaxRequestsPerPoll = 2;
 /// The sequencer completes the bodies of other types.
 bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) {
   using enum EventType;
+  if (expected.type == kBreakOrdered) {
+    return event != nullptr && event->type == kTradeBroken &&
+           event->get_body<TradeBreak>().get_match_number() == expected.get_body<MatchNumber>();
+  }
   if (event == nullptr || event->type != expected.type ||
       event->account_id != expected.account_id) {
     return false;
@@ -373,8 +377,8 @@ void AdminClient::check_success(const Request& request, Sequence reply_sequence)
   }
   truth_.controls.on_confirmation(expected, sequence);
   if (expected.type == kBalanceSet || expected.type == kExposureModeSet ||
-      expected.type == kPositionLimitSet || expected.type == kInstrumentLimitsSet ||
-      is_firm_action(expected, FirmAction::kKill) ||
+      expected.type == kBreakOrdered || expected.type == kPositionLimitSet ||
+      expected.type == kInstrumentLimitsSet || is_firm_action(expected, FirmAction::kKill) ||
       is_firm_action(expected, FirmAction::kSuspend) || expected.type == kAccountKilled ||
       expected.type == kMassCancelOrdered || expected.type == kLimitsChanged ||
       expected.type == kSymbolRestricted || expected.type == kMarketChanged ||

@@ -44,6 +44,7 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
     actions_.insert(actions_.end(), 12, &Administrator::change_phase);
     actions_.insert(actions_.end(), 3, &Administrator::set_trading_rules);
   }
+  actions_.insert(actions_.end(), scenario_.has_breaks ? 16 : 0, &Administrator::break_trade);
 }
 
 void Administrator::schedule_actions(Duration end_time) {
@@ -345,6 +346,28 @@ void Administrator::change_firm() {
     client_.submit_event(
         kFirmChanged, kNoAccount,
         FirmChange{firm, random_.draw_value({kSetLimit, kSetLimit, kSuspend, kKill})});
+  }
+}
+
+/// The match is often recent, sometimes broken already, and sometimes of a day that has ended.
+void Administrator::break_trade() {
+  std::vector<BreakOrder> orders;
+  std::uint32_t day_number = scenario_.genesis.market.day_number;
+  for (std::size_t index = 0; index < truth_.events.size(); ++index) {
+    const StreamEvent& event = truth_.events[index];
+    if (event.type == kMarketChanged) {
+      day_number = event.get_body<MarketState>().day_number;
+    } else if (event.type == kTradeReport &&
+               !is_maker_report(event.get_body<TradeReport>().liquidity)) {
+      orders.push_back(make_break_order(truth_.events[index - 1], event));
+      orders.back().day_number = day_number;
+    }
+  }
+  if (!orders.empty()) {
+    const std::size_t count =
+        std::min<std::size_t>(random_.draw_value({2, 20, 200}), orders.size());
+    client_.submit_event(kBreakOrdered, kNoAccount,
+                         orders[orders.size() - 1 - random_.draw_below(count)]);
   }
 }
 

@@ -49,6 +49,7 @@ class Administrator {
   void set_instrument_limits();
   void move_credit();
   void change_firm();
+  void break_trade();
 
   [[nodiscard]] std::vector<AdminRequest> list_lifting_requests() const;
   void add_risk_lifting_requests(std::vector<AdminRequest>& requests) const;

@@ -75,6 +75,20 @@ void ClientView::on_executed(const ouch::Executed& report) {
   }
 }
 
+void ClientView::on_trade_broken(const ouch::BrokenTrade& report) {
+  ++truth_.environment.coverage[report.is_restated ? "sim_restated_breaks" : "sim_live_breaks"];
+  TrueExecution execution = make_true_break(account_id_, report);
+  checks_.require(account_.executions.contains(execution) && executions_.insert(execution).second,
+                  Check::kProtocol,
+                  "account {} got the break of match {} twice, or without a commit", account_id_,
+                  report.match_number);
+  execution.is_break = false;
+  checks_.require(executions_.contains(execution) ||
+                      truth_.environment.scenario.config.stream.journal_retention_bytes > 0,
+                  Check::kProtocol, "account {} got the break of match {} before its execution",
+                  account_id_, report.match_number);
+}
+
 void ClientView::on_request_closed(OrderId order_id) {
   if (const Order* const order = find_pending_request(order_id)) {
     checks_.require(

@@ -38,6 +38,7 @@ class ClientView {
   void on_canceled(const ouch::Canceled& report);
   void on_modified(const ouch::Modified& report);
   void on_executed(const ouch::Executed& report);
+  void on_trade_broken(const ouch::BrokenTrade& report);
   /// The request was rejected, or it was a mass cancel.
   void on_request_closed(OrderId order_id);
   /// `prior_epoch` is that of the session's grant.

@@ -42,12 +42,28 @@ std::int64_t TrueAccount::count_position(InstrumentId instrument_id, bool is_buy
   std::int64_t quantity = 0;
   for (const TrueOrder& order : orders | std::views::values) {
     if (order.instrument_id == instrument_id && order.day_number == day_number) {
-      quantity += (order.side == Side::kBuy) == is_buy
-                      ? order.open_quantity + order.executed_quantity
-                      : -std::int64_t{order.executed_quantity};
+      const std::int64_t executed_quantity = order.executed_quantity - order.broken_quantity;
+      quantity += (order.side == Side::kBuy) == is_buy ? order.open_quantity + executed_quantity
+                                                       : -executed_quantity;
     }
   }
   return quantity;
+}
+
+std::int64_t TrueAccount::sum_later_breaks(Sequence sequence, bool is_buy) const {
+  std::int64_t value = 0;
+  for (const TrueBreak& later : breaks) {
+    value += later.sequence > sequence && later.is_buy != is_buy ? later.price * later.quantity : 0;
+  }
+  return value;
+}
+
+std::int64_t TrueAccount::get_published_use() const {
+  const auto get_exposure_of = [&](bool is_buy) {
+    return get_net_exposure(is_buy) - sum_later_breaks(TrueBreak::kUnpublished - 1, is_buy);
+  };
+  return get_ledger().is_net() ? std::max(get_exposure_of(true), get_exposure_of(false))
+                               : get_exposure();
 }
 
 std::int64_t TrueAccount::find_lowest_exposure_since(Duration time) const {
@@ -107,9 +123,9 @@ void GroundTruth::check_exposure(AccountId account_id) {
   account.exposure_samples.push_back({environment.scheduler.get_time(), account.get_exposure()});
   const TrueLedger& ledger = account.get_ledger();
   environment.checks.require(
-      account.get_use() <= std::max(ledger.balance, account.retained_credit), Check::kExposure,
-      "account {} uses {} in {} mode, with balance {} and retained credit {}", account_id,
-      account.get_use(), ledger.is_net() ? "net" : "gross", ledger.balance,
+      account.get_published_use() <= std::max(ledger.balance, account.retained_credit),
+      Check::kExposure, "account {} uses {} in {} mode, with balance {} and retained credit {}",
+      account_id, account.get_use(), ledger.is_net() ? "net" : "gross", ledger.balance,
       account.retained_credit);
 }
 
@@ -127,9 +143,11 @@ void GroundTruth::check_increase(const TrueOrder& order, std::int64_t surplus,
       is_net |= ledger[-1].is_net();
     }
   }
+  const bool is_buy = order.side == Side::kBuy;
   const std::int64_t exposure =
-      surplus +
-      (is_net ? account.get_net_exposure(order.side == Side::kBuy) : account.get_exposure());
+      surplus + (is_net ? account.get_net_exposure(is_buy) -
+                              account.sum_later_breaks(control_sequence, is_buy)
+                        : account.get_exposure());
   environment.coverage["sim_net_orders_above_gross_limit"] +=
       is_net && account.get_exposure() > balance ? 1 : 0;
   environment.checks.require(exposure <= balance, Check::kExposure,

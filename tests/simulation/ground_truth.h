@@ -15,6 +15,7 @@
 #include "stream/trading_data.h"
 #include "wire/admin_messages.h"
 #include "wire/execution_policy.h"
+#include "wire/ouch_messages.h"
 #include "wire/stream_event.h"
 
 namespace kestrel::simulation {
@@ -36,8 +37,9 @@ struct TrueOrder {
   Quantity chain_executed_quantity = 0;  // Includes the orders that it replaced.
   WallTime entry_time;
   Quantity executed_quantity = 0;
-  ExecutionPolicy policy;       // With a market order, `price` is only what it reserves.
-  std::int64_t kept_price = 0;  // What it reserves while it awaits an auction; else 0.
+  Quantity broken_quantity = 0;  // A part of `executed_quantity`.
+  ExecutionPolicy policy;        // With a market order, `price` is only what it reserves.
+  std::int64_t kept_price = 0;   // What it reserves while it awaits an auction; else 0.
 
   [[nodiscard]] std::int64_t get_reserve_price() const { return std::max(price, kept_price); }
 };
@@ -49,9 +51,32 @@ struct TrueExecution {
   MatchNumber match_number{};
   Quantity quantity = 0;
   std::int64_t price = 0;
+  bool is_break = false;  // It voids the execution with the same fields.
 
   auto operator<=>(const TrueExecution&) const = default;
 };
+
+/// A break that an engine has applied. It raises the net exposure of the execution's other side.
+struct TrueBreak {
+  static constexpr Sequence kUnpublished{UINT64_MAX};
+
+  Sequence sequence = kUnpublished;  // Of its event.
+  MatchNumber match_number{};
+  InstrumentId instrument_id{};
+  bool is_buy = false;
+  std::int64_t quantity = 0;
+  std::int64_t price = 0;
+};
+
+[[nodiscard]] inline TrueExecution make_true_break(AccountId account_id,
+                                                   const ouch::BrokenTrade& report) {
+  return {account_id,
+          report.order_id,
+          report.match_number,
+          report.broken_quantity,
+          static_cast<std::int64_t>(report.broken_price),
+          /*is_break=*/true};
+}
 
 /// An account's state on the stream from `sequence` until its next event.
 struct TrueLedger {
@@ -101,6 +126,11 @@ struct TrueAccount {
   /// Returns one side's open and executed shares of a day, less the other side's executed shares.
   [[nodiscard]] std::int64_t count_position(InstrumentId instrument_id, bool is_buy,
                                             std::uint32_t day_number) const;
+  /// Returns by how much the breaks that follow `sequence` on the stream raise the net exposure of
+  /// one side. No gateway needs to know them at that sequence.
+  [[nodiscard]] std::int64_t sum_later_breaks(Sequence sequence, bool is_buy) const;
+  /// As get_use, without the increases of the unpublished breaks.
+  [[nodiscard]] std::int64_t get_published_use() const;
   [[nodiscard]] std::int64_t find_lowest_exposure_since(Duration time) const;
   [[nodiscard]] const TrueLedger& get_ledger() const { return ledgers.back(); }
   [[nodiscard]] const TrueLedger& find_ledger_at(Sequence sequence) const;
@@ -113,6 +143,7 @@ struct TrueAccount {
   // From the engines' logs.
   std::multimap<OrderId, TrueOrder> orders;  // An id may recur on a later day.
   std::set<TrueExecution> executions;
+  std::vector<TrueBreak> breaks;
   std::int64_t open_value = 0;
   std::int64_t executed_value = 0;
   std::int64_t open_buy_value = 0;      // A part of `open_value`.

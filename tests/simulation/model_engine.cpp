@@ -164,8 +164,14 @@ void ModelEngine::check_position(const TrueOrder& order) {
         limit = std::max(limit, ledger.get_max_position(order.instrument_id, is_buy(order.side)));
       });
   if (limit != PositionLimit::kUnlimited) {
-    const std::int64_t position =
+    std::int64_t position =
         account.count_position(order.instrument_id, is_buy(order.side), day_number_);
+    for (const TrueBreak& later : account.breaks) {
+      position -= later.sequence > sequence && later.instrument_id == order.instrument_id &&
+                          later.is_buy != is_buy(order.side)
+                      ? later.quantity
+                      : 0;
+    }
     truth_.environment.coverage["sim_orders_at_position_limit"] += position == limit ? 1 : 0;
     truth_.environment.checks.require(position <= limit, Check::kAccountLimit,
                                       "order {} raises the position of account {} to {} > limit {}",
@@ -299,6 +305,8 @@ void ModelEngine::on_command(const StreamEvent& event) {
     apply_action(event.get_body<TradingAction>());
   } else if (event.type == EventType::kTradingRulesChanged) {
     phases_.change_rules(event.get_body<TradingRulesChange>());
+  } else if (event.type == EventType::kBreakOrdered) {
+    break_trade(event.get_body<BreakOrder>());
   } else if (event.type == EventType::kAccountKilled) {
     cancel_account_orders(event.account_id, kNoInstrument);
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
@@ -506,6 +514,41 @@ void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_
   truth_.unreported_executions[to_underlying(engine_id_)].push_back(execution);
   order.chain_executed_quantity += quantity;
   set_open_quantity(order, order.open_quantity - quantity);
+}
+
+void ModelEngine::break_trade(const BreakOrder& order) {
+  ++last_match_number_;
+  ++truth_.environment.coverage[is_market_open_ ? "sim_breaks" : "sim_breaks_after_close"];
+  const std::int64_t price = to_underlying(order.price);
+  const bool is_maker_buy = is_maker_report(order.buy_liquidity);
+  for (const bool is_buy : {is_maker_buy, !is_maker_buy}) {
+    const auto [account_id, order_id] = is_buy ? order.buyer : order.seller;
+    TrueAccount& account = truth_.accounts[account_id];
+    const auto last = account.orders.upper_bound(order_id);
+    TrueExecution execution{account_id, order_id, order.match_number, order.quantity, price};
+    const bool is_valid =
+        account.executions.contains(execution) && std::prev(last)->second.day_number == day_number_;
+    execution.is_break = true;
+    if (!truth_.environment.checks.require(
+            is_valid && account.executions.insert(execution).second, Check::kExactBalance,
+            "match {} of account {} is broken twice, or is not of the day", order.match_number,
+            account_id)) {
+      return;
+    }
+    std::prev(last)->second.broken_quantity += order.quantity;
+    account.executed_value -= price * order.quantity;
+    account.net_executed_value -= (is_buy ? 1 : -1) * price * order.quantity;
+    account.breaks.push_back({.match_number = order.match_number,
+                              .instrument_id = order.instrument_id,
+                              .is_buy = is_buy,
+                              .quantity = order.quantity,
+                              .price = price});
+    truth_.unreported_executions[to_underlying(engine_id_)].push_back(execution);
+    truth_.environment.coverage["sim_breaks_above_balance"] += account.get_available() < 0 ? 1 : 0;
+    truth_.environment.coverage["sim_breaks_while_killed"] +=
+        account.get_ledger().is_killed ? 1 : 0;
+    truth_.check_exposure(account_id);
+  }
 }
 
 void ModelEngine::cancel_order(TrueOrder& order, Quantity remaining_quantity) {

@@ -72,6 +72,7 @@ class ModelEngine {
   void set_kept_price(TrueOrder& order, std::int64_t price);
   void execute_match(TrueOrder& maker, TrueOrder& taker, Quantity quantity, std::int64_t price);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
+  void break_trade(const BreakOrder& order);
   void cancel_order(TrueOrder& order, Quantity remaining_quantity = 0);
   void cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected);
   void cancel_account_orders(AccountId account_id, InstrumentId instrument_id, Side side = {});

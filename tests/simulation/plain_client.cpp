@@ -70,6 +70,13 @@ void PlainClient::on_report(const auto& report) {
     recovery_.orders[report.order_id].removed_quantity += report.quantity;
   } else if constexpr (std::same_as<Report, ouch::Executed>) {
     on_executed(report);
+  } else if constexpr (std::same_as<Report, ouch::BrokenTrade>) {
+    const TrueExecution execution = make_true_break(account_id_, report);
+    environment_.checks.require(
+        account_.executions.contains(execution) && recovery_.executions.insert(execution).second,
+        Check::kProtocol,
+        "a plain client of account {} got the break of match {} twice, or without a commit",
+        account_id_, report.match_number);
   } else if constexpr (std::same_as<Report, ouch::AccountQueryResponse>) {
     on_answer(report);
   }

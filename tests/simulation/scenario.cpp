@@ -138,7 +138,9 @@ Scenario draw_scenario(Random& random, bool is_large) {
   }
   draw_genesis(random, scenario);
   draw_risk_settings(random, scenario.genesis);
-  scenario.page_size = Random{random}.draw_chance(0.5) ? 1 : BookJobs::kPageSize;
+  Random copy{random};  // It leaves the later draws as they are.
+  scenario.page_size = copy.draw_chance(0.5) ? 1 : BookJobs::kPageSize;
+  scenario.has_breaks = copy.draw_chance(0.3);
   scenario.config.gateway_count = scenario.gateway_count;
   scenario.config.account_service_count = scenario.gateway_count >= 4 ? 4 : 2;
   return scenario;

@@ -37,6 +37,7 @@ struct Scenario {
   bool may_exceed_failure_model = false;
   std::uint32_t page_size = 0;  // See BookJobs.
   bool has_auctions = false;    // And market halts and price controls.
+  bool has_breaks = false;
 };
 
 /// `is_large` selects 100 gateways and 32 engines.

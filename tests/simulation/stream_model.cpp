@@ -76,13 +76,18 @@ CreditSum StreamModel::sum_credit(FirmId firm_id) const {
 
 // A credit move first ends its donor's retention, so that event does not lower the bound.
 void StreamModel::check_firm_limits(const StreamEvent& event) {
+  // No limit refuses a break, and the credit that it retains precedes its events.
+  const bool is_break_pending =
+      event.type == EventType::kCreditRetained &&
+      std::ranges::count(truth_.accounts.at(event.get_body<AccountAmount>().account_id).breaks,
+                         TrueBreak::kUnpublished, &TrueBreak::sequence) > 0;
   for (const Firm& firm : truth_.firms | std::views::drop(1)) {
     const CreditSum credit = sum_credit(firm.id);
     CreditSum& previous_credit = firm_credits_.try_emplace(firm.id, credit).first->second;
-    checks_.require(
-        firm.limit == Money{} || credit <= std::max<CreditSum>(firm.limit.units, previous_credit),
-        Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}", event.sequence,
-        firm.id, credit, firm.limit.units);
+    checks_.require(firm.limit == Money{} || is_break_pending ||
+                        credit <= std::max<CreditSum>(firm.limit.units, previous_credit),
+                    Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}",
+                    event.sequence, firm.id, credit, firm.limit.units);
     previous_credit =
         event.type == EventType::kCreditRetained ? std::max(previous_credit, credit) : credit;
   }
@@ -116,6 +121,7 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
                                    TrueLedger& ledger) {
   switch (event.type) {
     case EventType::kTradeReport:
+    case EventType::kTradeBroken:
       on_trade_report(event, ledger);
       break;
     case EventType::kBalanceSet:
@@ -167,8 +173,20 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
 
 void StreamModel::on_trade_report(const StreamEvent& event, TrueLedger& ledger) {
   const auto report = event.get_body<TradeReport>();
-  const TrueExecution execution{event.account_id, report.order_id, report.match_number,
-                                report.quantity, to_underlying(report.price)};
+  const bool is_break = event.type == EventType::kTradeBroken;
+  const TrueExecution execution{
+      event.account_id,
+      report.order_id,
+      is_break ? event.get_body<TradeBreak>().get_match_number() : report.match_number,
+      report.quantity,
+      to_underlying(report.price),
+      is_break};
+  for (TrueBreak& applied : truth_.accounts[event.account_id].breaks) {
+    if (is_break && applied.match_number == execution.match_number &&
+        applied.is_buy == is_buy(report.side)) {
+      applied.sequence = event.sequence;
+    }
+  }
   auto& expected =
       truth_.unreported_executions.at(to_underlying(get_engine_id(report.match_number)));
   if (checks_.require(
@@ -177,8 +195,9 @@ void StreamModel::on_trade_report(const StreamEvent& event, TrueLedger& ledger) 
           event.sequence, report.match_number, event.account_id, report.order_id)) {
     expected.pop_front();
   }
-  ledger.filled += execution.price * execution.quantity;
-  ledger.net_filled += (is_buy(report.side) ? 1 : -1) * execution.price * execution.quantity;
+  const std::int64_t value = (is_break ? -1 : 1) * execution.price * execution.quantity;
+  ledger.filled += value;
+  ledger.net_filled += is_buy(report.side) ? value : -value;
 }
 
 void StreamModel::on_transfer(const StreamEvent& event, TrueLedger& ledger) {
@@ -195,9 +214,9 @@ void StreamModel::on_transfer(const StreamEvent& event, TrueLedger& ledger) {
       truth_.check_single_owner(event.account_id, ledger.epoch, event.owner);
     }
     ledger.balance -= transfer.amount.units;
-    checks_.require(truth_.accounts[event.account_id].get_available() >= 0, Check::kExposure,
-                    "event {} withdraws more than account {} has available", event.sequence,
-                    event.account_id);
+    checks_.require(truth_.accounts[event.account_id].get_published_use() <= ledger.balance,
+                    Check::kExposure, "event {} withdraws more than account {} has available",
+                    event.sequence, event.account_id);
     if (const auto move = event.get_body<CreditMove>(); move.has_recipient) {
       unfinished_move_ = move;
       ++truth_.environment.coverage["sim_credit_moves"];

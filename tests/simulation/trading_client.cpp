@@ -200,6 +200,11 @@ void TradingClient::on_executed(const ouch::Executed& report) {
       .on_executed(report);
 }
 
+void TradingClient::on_trade_broken(const ouch::BrokenTrade& report) {
+  trace_event("broken", report.account_index, report.order_id, report.broken_quantity)
+      .on_trade_broken(report);
+}
+
 void TradingClient::on_rejected(const ouch::Rejected& report) {
   const char* const reason = ouch::get_reject_reason_name(report.reason);
   ++environment_.coverage[fmt::format("sim_rejects_{}", reason)];

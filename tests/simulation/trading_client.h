@@ -59,6 +59,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
   void on_canceled(const ouch::Canceled& report) override;
   void on_modified(const ouch::Modified& report) override;
   void on_executed(const ouch::Executed& report) override;
+  void on_trade_broken(const ouch::BrokenTrade& report) override;
   void on_rejected(const ouch::Rejected& report) override;
   void on_mass_cancel_received(const ouch::MassCancelResponse& report) override;
   void on_trading_status(const ouch::TradingStatus& report) override;

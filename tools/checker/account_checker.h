@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "checker/balance_check.h"
+#include "checker/break_check.h"
 #include "checker/checker_config.h"
 #include "checker/engine_log_check.h"
 #include "checker/exposure_check.h"
@@ -20,6 +21,8 @@ struct Restatement {
   Sequence start_sequence{};  // Was committed before the session started.
   std::map<OrderId, ouch::Accepted> open_orders;
   std::vector<ouch::Executed> executions;
+  std::vector<ouch::BrokenTrade> breaks;
+  bool omits_breaks = false;        // The query lacked the option BrokenTrades.
   bool has_all_executions = false;  // All that the session's client had missed.
   OrderId next_order_id{};
   std::uint32_t day_number = 0;  // Of `next_order_id`; 0 if unknown.
@@ -40,6 +43,7 @@ class alignas(64) AccountChecker {
 
   // account_checker_logs.cpp
   void on_stream_event(const StreamEvent& event);
+  void on_break_ordered(bool is_buy, Money value) { state_.replay.order_break(is_buy, value); }
   void on_engine_record(const EngineRecord& record) {
     engine_log_check_.on_record(state_, record);
     restatement_check_.on_engine_record(state_, record.order_id);
@@ -64,6 +68,9 @@ class alignas(64) AccountChecker {
   void on_report(std::uint32_t session_index, const ouch::Canceled& report);
   void on_report(std::uint32_t session_index, const ouch::Modified& report);
   void on_report(std::uint32_t session_index, const ouch::Executed& report);
+  void on_report(std::uint32_t /*session_index*/, const ouch::BrokenTrade& report) {
+    break_check_.on_report(state_, report, is_continuous_);
+  }
   void on_report(std::uint32_t session_index, const ouch::Rejected& report);
   void on_report(std::uint32_t session_index, const BalanceAnswer& answer);
 
@@ -166,6 +173,8 @@ class alignas(64) AccountChecker {
   std::multiset<OrderId> early_order_ids_;
   /// Early orders whose session ended before its restatement. Its login can still take the account.
   std::set<OrderId> abandoned_order_ids_;
+  bool has_omitted_breaks_ = false;
+  BreakCheck break_check_;
 };
 
 }  // namespace kestrel::history

@@ -24,6 +24,9 @@ void AccountChecker::on_stream_event(const StreamEvent& event) {
   if (event.type == EventType::kTradeReport) {
     on_trade_report(event.sequence, event.get_body<TradeReport>());
   } else {
+    if (event.type == EventType::kTradeBroken) {
+      break_check_.on_event(state_, event.get_body<TradeBreak>());
+    }
     restatement_check_.on_control_event(event);
     exposure_check_.resolve_excesses(state_);
   }
@@ -106,6 +109,9 @@ void AccountChecker::finish_checks() {
   engine_log_check_.finish_checks(state_);
   restatement_check_.finish_checks(state_);
   refusal_check_.finish_checks(state_);
+  const bool has_all_breaks = is_continuous_ && balance_check_.has_final_answer() &&
+                              !has_omitted_breaks_ && !state_.shard.has_other_clients;
+  break_check_.finish_checks(state_, has_all_breaks ? first_order_id_ : OrderId{UINT32_MAX});
 }
 
 }  // namespace kestrel::history

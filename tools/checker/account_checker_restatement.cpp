@@ -24,6 +24,7 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   if (restatement.account_epoch && *restatement.account_epoch < min_restatement_epoch_) {
     return;  // Two logins raced, and the later one was observed first.
   }
+  has_omitted_breaks_ |= restatement.omits_breaks;
   if (view_session_index_ == kNoSession) {
     // Restated executions are ignored here, because they may precede the history's stream.
     first_order_id_ = restatement.next_order_id;
@@ -32,6 +33,9 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
     state_.has_all_executions &= is_continuous_;
     for (const ouch::Executed& report : restatement.executions) {
       apply_restated_execution(report, restatement);
+    }
+    for (const ouch::BrokenTrade& report : restatement.breaks) {
+      on_report(restatement.session_index, report);
     }
   }
   for (Order& order : state_.orders.get_orders()) {

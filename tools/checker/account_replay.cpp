@@ -61,10 +61,39 @@ bool AccountReplay::change_balance(Sequence sequence, Money amount, Money withdr
   return true;
 }
 
+bool AccountReplay::apply_break(Sequence sequence, bool is_buy, Money value) {
+  Period period = periods_.back();
+  period.broken_value += value;
+  if (period.broken_value > kMaxBalance) {
+    return false;
+  }
+  period.position_at_reset += is_buy ? value : Money{} - value;
+  has_set_limit_ |= has_net_mode();
+  append_period(sequence, period);
+  const auto pending = std::ranges::find_if(breaks_, [&](const Break& other) {
+    return other.sequence == kMaxSequence && other.is_buy == is_buy && other.value == value;
+  });
+  if (pending != breaks_.end()) {  // Otherwise its order precedes the history.
+    pending->sequence = sequence;
+  }
+  return true;
+}
+
+Money AccountReplay::sum_later_breaks(Sequence sequence, bool is_buy) const {
+  Money sum;
+  for (const Break& later : breaks_) {
+    if (later.is_buy == is_buy && (later.sequence == kMaxSequence || later.sequence > sequence)) {
+      sum = std::min(sum + later.value, kMaxBalance);
+    }
+  }
+  return sum;
+}
+
 void AccountReplay::reset_filled(Sequence sequence) {
   Period period = periods_.back();
   period.traded_value_at_reset = traded_value_;
   period.position_at_reset = position_;
+  period.broken_value = {};
   append_period(sequence, period);
 }
 
@@ -137,8 +166,9 @@ std::vector<AccountReplay::Period>::const_iterator AccountReplay::find_period(
 AccountReplay::Amounts AccountReplay::compute_amounts(const Period& period,
                                                       Money traded_value) const {
   return {baseline_.balance + period.net_deposits,
-          period.traded_value_at_reset ? traded_value - *period.traded_value_at_reset
-                                       : traded_value + baseline_.filled};
+          (period.traded_value_at_reset ? traded_value - *period.traded_value_at_reset
+                                        : traded_value + baseline_.filled) -
+              period.broken_value};
 }
 
 Exposure AccountReplay::compute_limit(const Period& period) const {

@@ -9,6 +9,8 @@
 
 namespace kestrel::history {
 
+inline constexpr Sequence kMaxSequence{UINT64_MAX};
+
 /// A sum of withdrawals, in the units of Money. Ten of the largest overflow 64 bits.
 using WithdrawalSum = __int128_t;
 
@@ -68,6 +70,10 @@ class AccountReplay {
   /// A negative `amount` is a withdrawal. Returns false, and changes nothing, if the balance would
   /// differ from the initial one by more than kMaxBalance.
   [[nodiscard]] bool apply_transfer(Sequence sequence, Money amount);
+  /// An engine may apply the break from now on, and a fence may show that before its event.
+  void order_break(bool is_buy, Money value) { breaks_.push_back({kMaxSequence, is_buy, value}); }
+  /// Returns false, and changes nothing, if the day's breaks would exceed kMaxBalance.
+  [[nodiscard]] bool apply_break(Sequence sequence, bool is_buy, Money value);
   void reset_filled(Sequence sequence);
   /// As apply_transfer, but a lower balance is no withdrawal.
   [[nodiscard]] bool set_balance(Sequence sequence, Money difference);
@@ -89,12 +95,14 @@ class AccountReplay {
   [[nodiscard]] Exposure get_highest_limit(Sequence first, Sequence last) const;
   /// Returns whether the account was in net mode at any sequence from `first` through `last`.
   [[nodiscard]] bool has_net_mode(Sequence first = {}, Sequence last = Sequence{UINT64_MAX}) const;
-  /// Returns whether a balance or a mode has been set, which can leave the exposure above the
-  /// limit.
+  /// Returns whether a balance or a mode has been set or a net account has had a break, which can
+  /// leave the exposure above the limit.
   [[nodiscard]] bool has_set_limit() const { return has_set_limit_; }
   /// Returns how far set balances can have left the gross exposure above the balance at
   /// `sequence`, or std::nullopt if the account may have been in net mode before.
   [[nodiscard]] std::optional<Money> get_max_excess(Sequence sequence) const;
+  /// Returns the value of the broken buys or sells that are unpublished, or follow `sequence`.
+  [[nodiscard]] Money sum_later_breaks(Sequence sequence, bool is_buy) const;
   /// Returns the sum of the withdrawals through `sequence`.
   [[nodiscard]] WithdrawalSum get_withdrawn_amount(Sequence sequence) const;
 
@@ -105,9 +113,16 @@ class AccountReplay {
     Money net_deposits;
     WithdrawalSum withdrawn_amount = 0;
     std::optional<Money> traded_value_at_reset;
-    Money position_at_reset;
+    Money position_at_reset;           // Plus the broken buys, less the broken sells.
+    Money broken_value;                // Since the reset.
     Money lowered_amount;              // By set balances, less what later ones have restored.
     std::optional<ExposureMode> mode;  // Absent for that of the baseline.
+  };
+
+  struct Break {
+    Sequence sequence{};  // kMaxSequence until it is published.
+    bool is_buy = false;
+    Money value;
   };
 
   [[nodiscard]] std::vector<Period>::const_iterator find_period(Sequence sequence) const;
@@ -125,8 +140,7 @@ class AccountReplay {
   ExposureMode baseline_mode_ = ExposureMode::kGross;
   Amounts baseline_;
   std::vector<Period> periods_{Period{}};
+  std::vector<Break> breaks_;
 };
-
-inline constexpr Sequence kMaxSequence{UINT64_MAX};
 
 }  // namespace kestrel::history

@@ -13,6 +13,7 @@ AccountSession::AccountSession(AccountChecker& account, std::uint32_t session_in
 void AccountSession::on_request(const ouch::AccountQuery& request) {
   if (recovery_ && (request.is_restated || request.execution_cursor)) {
     recovery_->expects_end_marker = true;
+    recovery_->restatement.omits_breaks = !request.reports_breaks;
     recovery_->restatement.has_all_executions = request.execution_cursor.has_value();
   }
 }
@@ -42,6 +43,7 @@ void AccountSession::on_report(const ouch::AccountQueryResponse& report) {
 void AccountSession::buffer_report(const LiveReport& report) {
   const auto* accepted = std::get_if<ouch::Accepted>(&report);
   const auto* executed = std::get_if<ouch::Executed>(&report);
+  const auto* broken = std::get_if<ouch::BrokenTrade>(&report);
   const auto* rejected = std::get_if<ouch::Rejected>(&report);
   if (accepted != nullptr && accepted->is_restated) {
     if (!recovery_->restatement.open_orders.emplace(accepted->order_id, *accepted).second) {
@@ -50,13 +52,15 @@ void AccountSession::buffer_report(const LiveReport& report) {
     }
   } else if (executed != nullptr && executed->is_restated) {
     recovery_->restatement.executions.push_back(*executed);
+  } else if (broken != nullptr && broken->is_restated) {
+    recovery_->restatement.breaks.push_back(*broken);
   } else if (rejected != nullptr && rejected->reason != RejectReason::kInsufficientBalance) {
     account_->on_report(session_index_, *rejected);  // Does not depend on the view.
   } else {
     recovery_->live_reports.push_back(report);
     recovery_->restatement.has_live_cancels |= std::holds_alternative<ouch::Canceled>(report);
     // Without an end marker, a decision on the balance shows that every engine has restated.
-    const bool is_decision = executed == nullptr &&
+    const bool is_decision = executed == nullptr && broken == nullptr &&
                              !std::holds_alternative<ouch::Canceled>(report) &&
                              !std::holds_alternative<ouch::Modified>(report);
     if (is_decision && !recovery_->expects_end_marker) {

@@ -66,7 +66,7 @@ class AccountSession {
 
  private:
   using LiveReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Modified,
-                                  ouch::Executed, ouch::Rejected, BalanceAnswer>;
+                                  ouch::Executed, ouch::BrokenTrade, ouch::Rejected, BalanceAnswer>;
 
   struct Recovery {
     Restatement restatement;

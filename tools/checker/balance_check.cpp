@@ -1,6 +1,7 @@
 #include "checker/balance_check.h"
 
 #include "core/decimal.h"
+#include "wire/trade_break.h"
 
 namespace kestrel::history {
 namespace {
@@ -58,6 +59,12 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
           compute_notional(std::max(report.price, report.reserve_price), report.quantity);
       return true;
     }
+    case EventType::kTradeBroken: {
+      const auto execution = event.get_body<TradeBreak>();
+      return execution.quantity <= kMaxQuantity &&
+             account.replay.apply_break(event.sequence, is_buy(execution.side),
+                                        execution.get_value());
+    }
     case EventType::kAccountCreated:
       account.replay.set_baseline({});
       [[fallthrough]];
@@ -104,6 +111,7 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kInstrumentLimitsSet:
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
+    case EventType::kBreakOrdered:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
       return true;

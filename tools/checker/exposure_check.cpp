@@ -88,7 +88,9 @@ bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& ex
   const bool is_net = account.replay.has_net_mode(first, excess.max_sequence);
   const Money exposure = is_net ? excess.net_exposure : excess.exposure;
   const Money limit =
-      account.replay.get_highest_limit(first, excess.max_sequence).get_amount(is_net, cause.is_buy);
+      account.replay.get_highest_limit(first, excess.max_sequence)
+          .get_amount(is_net, cause.is_buy) +
+      (is_net ? account.replay.sum_later_breaks(excess.max_sequence, cause.is_buy) : Money{});
   if (exposure <= limit) {
     return true;
   }

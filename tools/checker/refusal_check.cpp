@@ -137,9 +137,11 @@ Money RefusalCheck::compute_available_amount(const AccountState& account,
       clamp_to_balance(requested_withdrawals_ - replay.get_withdrawn_amount(kMaxSequence));
   const Exposure available =
       replay.get_highest_limit(refusal.sequence, refusal.sequence) - refusal.exposure;
-  return available.get_amount(replay.has_net_mode(refusal.sequence, refusal.sequence),
-                              refusal.is_buy) -
-         concurrent_withdrawals - uncommitted_withdrawals;
+  const bool is_net = replay.has_net_mode(refusal.sequence, refusal.sequence);
+  const Money concurrent_breaks =
+      is_net ? replay.sum_later_breaks(refusal.sequence, !refusal.is_buy) : Money{};
+  return available.get_amount(is_net, refusal.is_buy) - concurrent_breaks - concurrent_withdrawals -
+         uncommitted_withdrawals;
 }
 
 void RefusalCheck::check_refusal(const AccountState& account, const Refusal& refusal) const {

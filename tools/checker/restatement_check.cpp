@@ -90,6 +90,8 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
       has_automatic_cancels_ |=
           event.get_body<AccountLimits>().self_trade_prevention != SelfTradePrevention::kOff;
       break;
+    case EventType::kTradeBroken:
+    case EventType::kBreakOrdered:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:

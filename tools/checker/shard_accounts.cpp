@@ -195,6 +195,11 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     }
   } else if (event.type == EventType::kInstrumentStatus) {
     apply_status(event);
+  } else if (event.type == EventType::kBreakOrdered) {
+    const auto order = event.get_body<BreakOrder>();
+    const Money value = compute_notional(order.price, std::min(order.quantity, kMaxQuantity));
+    get_account({order.buyer.account_id}).on_break_ordered(/*is_buy=*/true, value);
+    get_account({order.seller.account_id}).on_break_ordered(/*is_buy=*/false, value);
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
   } else if (event.type == EventType::kAccountBound) {

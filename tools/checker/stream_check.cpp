@@ -23,6 +23,8 @@ void StreamCheck::on_event(const StreamEvent& event, CheckResult& result) {
   if (event.type == EventType::kTradeReport && has_whole_stream_) {
     check_match(event, result);
     phases_.check_report(event, result);
+  } else if (event.type == EventType::kTradeBroken && has_whole_stream_) {
+    check_match(event, result);
   } else if (event.type == EventType::kInstrumentStatus) {
     phases_.on_status(event, result);
   }

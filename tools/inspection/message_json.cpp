@@ -138,6 +138,12 @@ Json describe_fields(const Trade& trade) {
           {"taker_side", get_side_name(trade.taker_side)}};
 }
 
+Json describe_fields(const BreakReport& report) {
+  Json result{{"type", "break_report"}};
+  result.update(describe_break_order(report.order));
+  return result;
+}
+
 Json describe_fields(const StatusReport& report) {
   Json result{{"type", "status_report"}};
   result.update(describe_instrument_status(report.status));

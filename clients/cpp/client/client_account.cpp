@@ -258,13 +258,20 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
   if (is_unfenced()) {
     return;  // Its offset from the cursor is unknown. The next session restates it.
   }
-  count_execution(report);
+  count_execution(report.match_number);
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     order->executed_quantity += report.quantity;
     reduce_order(*order, report.quantity);
   }
   listener_.invoke_callback<&ClientListener::on_executed>(report);
   resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::BrokenTrade& report) {
+  if (!is_unfenced()) {  // As for Executed.
+    count_execution(report.match_number);
+    listener_.invoke_callback<&ClientListener::on_trade_broken>(report);
+  }
 }
 
 void ClientAccount::apply_report(const ouch::Rejected& report) {
@@ -327,8 +334,8 @@ void ClientAccount::erase_pending_request(OrderId order_id) {
   }
 }
 
-void ClientAccount::count_execution(const ouch::Executed& report, std::uint64_t generation_base) {
-  const std::size_t engine_index = to_underlying(get_engine_id(report.match_number));
+void ClientAccount::count_execution(MatchNumber match_number, std::uint64_t generation_base) {
+  const std::size_t engine_index = to_underlying(get_engine_id(match_number));
   if (engine_index >= execution_counts_.size()) {
     execution_counts_.resize(engine_index + 1);
   }

@@ -47,7 +47,8 @@ class alignas(64) ClientAccount {
   /// The gateway has reported that another login has taken the account.
   void on_move() { is_moved_ = true; }
 
-  /// Handles Accepted, Replaced, Modified, Canceled, Executed, Rejected and MassCancelResponse.
+  /// Handles Accepted, Replaced, Modified, Canceled, Executed, BrokenTrade, Rejected and
+  /// MassCancelResponse.
   void on_report(const auto& report) {
     if (state_ == State::kRecovering) [[unlikely]] {
       buffer_report(report);
@@ -107,8 +108,9 @@ class alignas(64) ClientAccount {
 
   enum class State : std::uint8_t { kDisconnected, kRecovering, kActive, kUnfenced };
 
-  using OrderReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
-                                   ouch::Rejected, ouch::MassCancelResponse, ouch::Modified>;
+  using OrderReport =
+      std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed, ouch::Rejected,
+                   ouch::MassCancelResponse, ouch::Modified, ouch::BrokenTrade>;
 
   struct DeferredMassCancel {
     ouch::MassCancel filter;
@@ -118,7 +120,7 @@ class alignas(64) ClientAccount {
   /// The reports of a new session that precede the account's end marker.
   struct Restatement {
     std::map<OrderId, ClientOrder> open_orders;
-    std::vector<ouch::Executed> missed_executions;
+    std::vector<ExecutionReport> missed_executions;
     std::vector<OrderReport> live_reports;
   };
 
@@ -145,13 +147,14 @@ class alignas(64) ClientAccount {
   void apply_report(const ouch::Modified& report);
   void apply_report(const ouch::Canceled& report);
   void apply_report(const ouch::Executed& report);
+  void apply_report(const ouch::BrokenTrade& report);
   void apply_report(const ouch::Rejected& report);
   void apply_report(const ouch::MassCancelResponse& report);
   void confirm_order(ClientOrder& order, ouch::OrderState state, Quantity open_quantity);
   void reduce_order(ClientOrder& order, Quantity quantity);
   [[nodiscard]] bool is_resolved(OrderId order_id);
   void erase_pending_request(OrderId order_id);
-  void count_execution(const ouch::Executed& report, std::uint64_t generation_base = 0);
+  void count_execution(MatchNumber match_number, std::uint64_t generation_base = 0);
   void resolve_failed_replaces();
   void deliver_resolution(const OrderResolution& resolution);
 

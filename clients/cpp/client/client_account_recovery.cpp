@@ -84,7 +84,8 @@ void ClientAccount::on_session_start() {
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
                                             .is_restated = true,
                                             .execution_cursor = get_execution_cursor(),
-                                            .is_of_current_day = needs_day_executions_});
+                                            .is_of_current_day = needs_day_executions_,
+                                            .reports_breaks = true});
 }
 
 void ClientAccount::on_session_resume() {
@@ -211,10 +212,13 @@ void ClientAccount::set_ready(RecoveryOutcome outcome) {
 void ClientAccount::buffer_report(const OrderReport& report) {
   const auto* accepted = std::get_if<ouch::Accepted>(&report);
   const auto* executed = std::get_if<ouch::Executed>(&report);
+  const auto* broken = std::get_if<ouch::BrokenTrade>(&report);
   if (accepted != nullptr && accepted->is_restated) {
     buffer_open_order(*accepted);
   } else if (executed != nullptr && executed->is_restated) {
-    restatement_->missed_executions.push_back(*executed);
+    restatement_->missed_executions.emplace_back(*executed);
+  } else if (broken != nullptr && broken->is_restated) {
+    restatement_->missed_executions.emplace_back(*broken);
   } else {
     restatement_->live_reports.push_back(report);
   }
@@ -292,18 +296,18 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
 
 void ClientAccount::deliver_missed_executions(const Restatement& restatement,
                                               const ouch::AccountQueryResponse& end_marker) {
-  const std::vector<ouch::Executed>& reports = restatement.missed_executions;
+  const std::vector<ExecutionReport>& reports = restatement.missed_executions;
   const ouch::ExecutionCursor& fence_cursor = end_marker.execution_cursor.value();
   ExecutionAttribution attribution{orders_,
                                    {trading_day_, epoch_, may_have_foreign_orders_},
                                    restatement.open_orders,
                                    end_marker};
   std::array<std::uint64_t, UINT8_MAX + 1> remaining_counts{};  // By a match number's top byte.
-  for (const ouch::Executed& report : reports) {
-    ++remaining_counts[to_underlying(get_engine_id(report.match_number))];
+  for (const ExecutionReport& report : reports) {
+    ++remaining_counts[to_underlying(get_engine_id(get_match_number(report)))];
   }
-  for (const ouch::Executed& report : reports) {
-    const std::size_t engine_index = to_underlying(get_engine_id(report.match_number));
+  for (const ExecutionReport& report : reports) {
+    const std::size_t engine_index = to_underlying(get_engine_id(get_match_number(report)));
     const std::uint64_t fence_count =
         engine_index < kMaxEngineCount ? fence_cursor[engine_index] : 0;
     const std::uint64_t remaining_count = remaining_counts[engine_index]--;
@@ -312,12 +316,19 @@ void ClientAccount::deliver_missed_executions(const Restatement& restatement,
     } else if (remaining_count <=
                fence_count - get_generation_base(get_counter_generation(fence_count))) {
       // The reports are the newest ones, and older ones may no longer be retained.
-      count_execution(report, fence_count - remaining_count);
+      count_execution(get_match_number(report), fence_count - remaining_count);
     } else {
-      count_execution(report, get_generation_base(report.cursor_generation.value_or(0)));
+      const auto generation =
+          std::visit([](const auto& message) { return message.cursor_generation; }, report);
+      count_execution(get_match_number(report), get_generation_base(generation.value_or(0)));
     }
-    attribution.attribute_execution(report);
-    listener_.invoke_callback<&ClientListener::on_executed>(report);
+    if (const auto* const executed = std::get_if<ouch::Executed>(&report)) {
+      attribution.attribute_execution(*executed);
+      listener_.invoke_callback<&ClientListener::on_executed>(*executed);
+    } else {
+      listener_.invoke_callback<&ClientListener::on_trade_broken>(
+          std::get<ouch::BrokenTrade>(report));
+    }
   }
 }
 

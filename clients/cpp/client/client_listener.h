@@ -25,6 +25,13 @@ struct OrderResolution {
   bool was_unanswered = false;     // The resolution replaces the reply to the request.
 };
 
+/// A report that an execution cursor counts.
+using ExecutionReport = std::variant<ouch::Executed, ouch::BrokenTrade>;
+
+[[nodiscard]] inline MatchNumber get_match_number(const ExecutionReport& report) {
+  return std::visit([](const auto& message) { return message.match_number; }, report);
+}
+
 enum class RecoveryOutcome : std::uint8_t {
   kComplete,
   /// Open orders are exact, but missed executions are no longer retained: a closed order is
@@ -59,6 +66,8 @@ class ClientListener {
   /// `is_of_current_day`, its order id is of an earlier trading day. Another client of the account
   /// may have used that id: only an OrderResolution gives an order's outcome.
   virtual void on_executed(const ouch::Executed& /*report*/) {}
+  /// Voids an execution, and follows it. The order keeps its open and executed quantities.
+  virtual void on_trade_broken(const ouch::BrokenTrade& /*report*/) {}
   /// With order id 0 and kStaleEpoch: another login has taken this account, but not all.
   virtual void on_rejected(const ouch::Rejected& /*report*/) {}
   virtual void on_mass_cancel_received(const ouch::MassCancelResponse& /*report*/) {}

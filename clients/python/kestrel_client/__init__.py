@@ -10,8 +10,8 @@ from .events import (
 from .feed_receiver import FeedEvent, FeedMessage, FeedReset
 from .market_data import MarketDataClient
 from .messages import (
-    Accepted, AccountQueryResponse, Canceled, Executed, MassCancelResponse, Modified, Rejected,
-    Replaced, SystemEvent, TradingStatus,
+    Accepted, AccountQueryResponse, BrokenTrade, Canceled, Executed, MassCancelResponse, Modified,
+    Rejected, Replaced, SystemEvent, TradingStatus,
 )
 from .session import SessionConfig
 from .values import (
@@ -19,11 +19,11 @@ from .values import (
 )
 
 __all__ = [
-    "Accepted", "AccountQueryResponse", "AccountReady", "BackPressureError", "Canceled", "Client",
-    "ClientError", "ConnectionClosed", "Cross", "DecodeError", "Event", "Executed", "FeedEvent",
-    "FeedMessage", "FeedReset", "MARKET_PRICE", "MarketDataClient", "MassCancelResponse",
-    "Modified", "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected",
-    "Replaced", "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
-    "SystemEvent", "TimeInForce", "TradingState", "TradingStatus", "UnknownOrderError",
-    "format_price", "parse_price",
+    "Accepted", "AccountQueryResponse", "AccountReady", "BackPressureError", "BrokenTrade",
+    "Canceled", "Client", "ClientError", "ConnectionClosed", "Cross", "DecodeError", "Event",
+    "Executed", "FeedEvent", "FeedMessage", "FeedReset", "MARKET_PRICE", "MarketDataClient",
+    "MassCancelResponse", "Modified", "NotReadyError", "OrderResolution", "RecoveryOutcome",
+    "RejectReason", "Rejected", "Replaced", "ResolvedState", "SessionConfig", "Side", "StopReason",
+    "Stopped", "StoppedError", "SystemEvent", "TimeInForce", "TradingState", "TradingStatus",
+    "UnknownOrderError", "format_price", "parse_price",
 ]

@@ -9,8 +9,9 @@ from .errors import NotReadyError, UnknownOrderError
 from .events import AccountReady, Event, RecoveryOutcome
 from .execution_attribution import ExecutionAttribution, PreviousSession
 from .messages import (
-    Accepted, AccountQuery, AccountQueryResponse, Canceled, CancelOrder, EnterOrder, Executed,
-    ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
+    Accepted, AccountQuery, AccountQueryResponse, BrokenTrade, Canceled, CancelOrder, EnterOrder,
+    Executed, ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report,
+    Request,
 )
 from .order_table import Order, OrderTable, make_restated_order
 from .soup import Grant
@@ -26,7 +27,7 @@ class _Restatement:
     """The reports of a new session that precede the account's end marker."""
 
     open_orders: dict[int, Accepted] = field(default_factory=dict)
-    missed_executions: list[Executed] = field(default_factory=list)
+    missed_executions: list[Executed | BrokenTrade] = field(default_factory=list)
     live_reports: list[Report] = field(default_factory=list)
 
 
@@ -174,8 +175,8 @@ class Account:
 
     def on_session_start(self) -> None:
         self._restatement = _Restatement()
-        self._send_request(AccountQuery(
-            is_restated=True, execution_cursor=self.execution_cursor, account_index=self._index))
+        self._send_request(AccountQuery(is_restated=True, execution_cursor=self.execution_cursor,
+                                        reports_breaks=True, account_index=self._index))
 
     def on_session_resume(self) -> None:
         if not self.has_grant:  # The reject of a resend could name a live order.
@@ -221,7 +222,7 @@ class Account:
         elif isinstance(report, Accepted) and report.is_restated:
             self._restatement.open_orders[report.order_id] = report
             self._on_restated_order(report)
-        elif isinstance(report, Executed) and report.is_restated:
+        elif isinstance(report, (Executed, BrokenTrade)) and report.is_restated:
             self._restatement.missed_executions.append(report)
         else:
             self._restatement.live_reports.append(report)
@@ -296,7 +297,7 @@ class Account:
             self._pending_query_symbols.popleft()
             if isinstance(report, AccountQueryResponse) and report.epoch and not self.is_unfenced:
                 self._epoch = report.epoch  # A reinstatement raises it within a session.
-        elif isinstance(report, Executed):
+        elif isinstance(report, (Executed, BrokenTrade)):
             if self.is_unfenced or self.execution_cursor is None:
                 return  # Its offset from the cursor is unknown. The next session restates it.
             engine_id = report.match_number >> _ENGINE_ID_SHIFT
@@ -370,7 +371,8 @@ class Account:
                                            restatement.open_orders, end_marker)
         for execution in restatement.missed_executions:
             self._emit_event(execution)
-            attribution.attribute_execution(execution)
+            if isinstance(execution, Executed):
+                attribution.attribute_execution(execution)
         self._may_have_foreign_orders = False
         self._epoch = end_marker.account_epoch
         self.execution_cursor = dict(end_marker.execution_cursor)

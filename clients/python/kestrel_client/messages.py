@@ -7,7 +7,7 @@ fits its field is allowed, so that tests can send invalid ones.
 from dataclasses import dataclass, field
 from typing import ClassVar
 
-# By engine id, the number of Executed reports that an account has ever had. Omitted means 0.
+# By engine id, an account's number of Executed and BrokenTrade reports. Omitted means 0.
 ExecutionCursor = dict[int, int]
 
 
@@ -128,6 +128,7 @@ class AccountQuery(Request):
     execution_cursor: ExecutionCursor | None = None
     is_balance_query: bool = False
     position_symbol: str | None = None  # Requests the day's position in it.
+    reports_breaks: bool = False  # With `is_restated`: the cursor counts BrokenTrade.
 
 
 @dataclass(frozen=True)
@@ -236,6 +237,25 @@ class Executed(Report):
     execution_day: int = 0  # Of an earlier trading day, if the gateway knows it.
     account_epoch: int = 0  # When the trade was sequenced, if the gateway knows it.
     is_auction_buy: bool = False  # Both sides of an auction's match have the same `liquidity`.
+
+
+@dataclass(frozen=True)
+class BrokenTrade(Report):
+    """Voids an execution, and follows it. The order keeps its open and executed quantities."""
+
+    TYPE = b"B"
+    order_id: int = _make_integer_field(4)
+    match_number: int = _make_integer_field(8)
+    reason: str = _make_text_field(1, "S")
+    client_order_id: str = _make_text_field(14)  # Always blank.
+    is_restated: bool = False
+    is_of_current_day: bool = False  # Only if `is_restated`.
+    # The terms of the execution.
+    order_side: str | None = None
+    order_symbol: str | None = None
+    broken_quantity: int = 0
+    broken_price: int = 0
+    sided_liquidity: str | None = None  # In lower case for a buy in an auction.
 
 
 @dataclass(frozen=True)

@@ -45,6 +45,10 @@ _OPTIONS = {
     "position_symbol": _Option(142, 8, str),
     "bought_quantity": _Option(143, 8, int),
     "sold_quantity": _Option(144, 8, int),
+    "reports_breaks": _Option(150, 0, bool),
+    "broken_quantity": _Option(151, 4, int),
+    "broken_price": _Option(152, 8, int),
+    "sided_liquidity": _Option(153, 1, str),
 }
 _SIGNED_FIELDS = {"balance", "reserved", "filled", "buy_exposure", "sell_exposure"}
 _REQUEST_CLASSES = {subclass.TYPE: subclass for subclass in Request.__subclasses__()}

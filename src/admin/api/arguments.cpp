@@ -53,6 +53,7 @@ struct ValueReader {
     return read_integer(text, UINT32_MAX, result);
   }
   Result<> operator()(Sequence& result) const { return read_integer(text, INT64_MAX, result); }
+  Result<> operator()(MatchNumber& result) const { return read_integer(text, INT64_MAX, result); }
   Result<> operator()(AccountId& result) const {
     return read_integer(text, to_underlying(kNoAccount) - 1, result);
   }

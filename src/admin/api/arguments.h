@@ -15,8 +15,8 @@ enum class ChoiceIndex : std::uint8_t {};
 using AccountIds = std::vector<AccountId>;
 
 using ArgumentValue =
-    std::variant<std::string, bool, std::uint32_t, Sequence, AccountId, AccountIds, Money, Price,
-                 Symbol, Username, FirmName, OperatorName, ChoiceIndex>;
+    std::variant<std::string, bool, std::uint32_t, Sequence, MatchNumber, AccountId, AccountIds,
+                 Money, Price, Symbol, Username, FirmName, OperatorName, ChoiceIndex>;
 
 struct Parameter {
   std::string name;

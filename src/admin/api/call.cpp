@@ -14,6 +14,10 @@ ErrorKind get_error_kind(RequestStatus status) {
       return kUnknownLogin;
     case RequestStatus::kUnknownFirm:
       return kUnknownFirm;
+    case RequestStatus::kUnknownMatch:
+      return {kUnknownAccount.http_status, "unknown_match"};
+    case RequestStatus::kAlreadyBroken:
+      return {kConflict, "already_broken"};
     case RequestStatus::kFirmLimitExceeded:
       return {kConflict, "firm_limit_exceeded"};
     case RequestStatus::kFirmMismatch:

@@ -329,6 +329,16 @@ std::vector<Endpoint> make_day_endpoints() {
   };
 }
 
+Endpoint make_break_endpoint() {
+  return {"break",
+          "Void both executions of one of the day's matches; no order is reinstated",
+          kAction,
+          kAdministerVenue,
+          break_trade,
+          {{"match_number", MatchNumber{}, "As in the export, OUCH and the feed",
+            /*is_required=*/true}}};
+}
+
 Endpoint make_export_endpoint() {
   return {"export",
           "Export trade reports in sequence order",
@@ -337,6 +347,7 @@ Endpoint make_export_endpoint() {
           export_trades,
           {{"after", Sequence{}, "Only sequences above this one"},
            {"through", Sequence{}, "Only sequences up to this one"},
+           {"day_number", std::uint32_t{}, "Only this trading day"},
            {"account_id", AccountId{}, "Only this account's reports"},
            {"firm", FirmName{}, "Only the reports of this firm's accounts"},
            {"format", ChoiceIndex{}, "csv (default) or jsonl", !kRequired, kTradeFormatNames},
@@ -404,7 +415,9 @@ std::vector<EndpointGroup> make_endpoint_groups() {
       {"action", "Order actions that are delayed or retried", {make_action_time_endpoint()}},
       {"orders", "List open and rejected orders, and export the order record",
        make_order_endpoints()},
-      {"trades", "Export the trade journal", {make_export_endpoint()}},
+      {"trades",
+       "Export the trade journal, and break trades",
+       {make_export_endpoint(), make_break_endpoint()}},
       {"audit", "Read the record of administrative actions", {make_audit_endpoint()}},
       {"node", "Show nodes as an admin node sees them", {make_node_endpoint()}},
   };

@@ -79,6 +79,9 @@ ApiResult<Json> end_call(Call& call);
 ApiResult<Json> set_trading_rules(Call& call);
 ApiResult<Json> show_trading_status(Call& call);
 
+// break_handler.cpp
+ApiResult<Json> break_trade(Call& call);
+
 // issue_time.cpp
 ApiResult<Json> show_action_time(Call& call);
 

@@ -72,3 +72,9 @@ const PRICE_POLLS = [
 
 getElement("instrument-filter").addEventListener("input", renderPrices);
 getElement("prices").onclick = ({target}) => target.dataset.symbol && selectDepthSymbol(target.dataset.symbol);
+renderInto("break-control", makeActionButton("Break a trade", {
+  path: "trades/break",
+  title: "Break the trade",
+  description: "Both executions of today's match become void. No order is reinstated.",
+  fields: [{name: "match_number", label: "Match number"}],
+}));

@@ -67,6 +67,28 @@ ApiResult<StreamPosition> parse_position(std::string_view text) {
   return StreamPosition{HistoryId{*history_id}, Sequence{*sequence}};
 }
 
+/// Returns the range that the arguments "after", "through" and "day_number" all include.
+ApiResult<SequenceRange> select_range(Call& call) {
+  ClusterAccess& cluster = call.get_cluster();
+  const auto after = call.find_value<Sequence>("after");
+  const Sequence through = call.find_value<Sequence>("through").value_or(kMaxSequence);
+  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  if (!day_number) {
+    return SequenceRange{after.value_or(get_oldest_sequence(cluster.get_genesis())), through};
+  }
+  if (call.find_value<bool>("follow").value_or(false)) {
+    return make_api_error(kInvalidArgument, "expected at most one of day_number and follow");
+  }
+  const auto sequence = call.begin_read();
+  KESTREL_RETURN_IF_ERROR(sequence);
+  const auto day = cluster.fetch_trading_day(call.get_reader(), *sequence);
+  KESTREL_RETURN_IF_ERROR(day);
+  const auto range = cluster.get_day_index().find_day_range(call.get_reader(), *day_number, *day);
+  KESTREL_RETURN_IF_ERROR(range);
+  return SequenceRange{std::max(range->after, after.value_or(Sequence{})),
+                       std::min({range->last, through, std::max(range->after, *sequence)})};
+}
+
 /// Visits the events of the accounts that the argument "firm" has now.
 ApiResult<> visit_firm_events(Call& call, SequenceRange range,
                               const std::function<void(EventSpan)>& visit_events) {
@@ -120,7 +142,7 @@ ApiResult<TradePage> read_page(Call& call, SequenceRange range, Sequence newest_
       call.get_reader(), newest_sequence, create_formatter));
   const auto last_sequence = visit_page(call, range, [&](EventSpan events) {
     for (const StreamEvent& event : events) {
-      if (event.type == EventType::kTradeReport) {
+      if (is_execution(event)) {
         formatter->append_row(event, page.rows);
       }
     }
@@ -135,15 +157,15 @@ ApiResult<TradePage> read_page(Call& call, SequenceRange range, Sequence newest_
 ApiResult<TradePage> export_trades(Call& call) {
   KESTREL_RETURN_IF_ERROR(check_firm_argument(call));
   const Genesis& genesis = call.get_cluster().get_genesis();
-  const auto rest = find_generation_rest(
-      genesis, call.find_value<Sequence>("after").value_or(get_oldest_sequence(genesis)));
+  const auto range = select_range(call);
+  KESTREL_RETURN_IF_ERROR(range);
+  const auto rest = find_generation_rest(genesis, range->after);
   KESTREL_RETURN_IF_ERROR(rest);
   const auto position = parse_position(call.find_value<std::string>("position").value_or("0-0"));
   KESTREL_RETURN_IF_ERROR(position);
   const auto newest_sequence = wait_for_events(call, rest->after);
   KESTREL_RETURN_IF_ERROR(newest_sequence);
-  const Sequence through = call.find_value<Sequence>("through").value_or(*newest_sequence);
-  const Sequence end_sequence = std::min(through, *newest_sequence);
+  const Sequence end_sequence = std::min(range->last, *newest_sequence);
   auto page = read_page(call, {rest->after, std::min(rest->last, end_sequence)}, *newest_sequence);
   KESTREL_RETURN_IF_ERROR(page);
   // An account with a row exists, so only an empty first page needs an account service.

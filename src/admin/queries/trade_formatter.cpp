@@ -48,6 +48,10 @@ TradeFormatter::TradeFormatter(TradeFormat format, std::span<const Instrument> i
 
 void TradeFormatter::append_row(const StreamEvent& event, std::string& rows) {
   const auto report = event.get_body<TradeReport>();
+  const bool is_break = event.type == EventType::kTradeBroken;
+  const MatchNumber match_number =
+      is_break ? event.get_body<TradeBreak>().get_match_number() : report.match_number;
+  const std::int64_t quantity = is_break ? -std::int64_t{report.quantity} : report.quantity;
   const auto price = to_underlying(report.price);
   const auto append_fields = [&](const auto& pattern) {
     std::array<char, kMaxRowSize> row;
@@ -55,9 +59,8 @@ void TradeFormatter::append_row(const StreamEvent& event, std::string& rows) {
         row.data(), pattern, to_underlying(event.sequence), times_.format_time(report.time),
         to_underlying(event.account_id), to_underlying(report.order_id),
         std::string_view{escaped_symbols_.at(to_underlying(report.instrument_id))},
-        get_side_name(report.side), report.quantity, price / kUnitsPerCurrency,
-        price % kUnitsPerCurrency, get_liquidity_name(report.liquidity),
-        to_underlying(report.match_number));
+        get_side_name(report.side), quantity, price / kUnitsPerCurrency, price % kUnitsPerCurrency,
+        is_break ? "broken" : get_liquidity_name(report.liquidity), to_underlying(match_number));
     rows.append(row.data(), end - row.data());
   };
   if (format_ == TradeFormat::kCsv) {

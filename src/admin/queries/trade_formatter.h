@@ -35,7 +35,7 @@ class TradeFormatter {
  public:
   TradeFormatter(TradeFormat format, std::span<const Instrument> instruments);
 
-  /// `event` is a kTradeReport.
+  /// `event` is a kTradeReport or a kTradeBroken, whose quantity is negative.
   void append_row(const StreamEvent& event, std::string& rows);
 
  private:

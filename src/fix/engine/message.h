@@ -23,6 +23,7 @@ enum class Tag : int {
   kEndSeqNo = 16,
   kExecId = 17,
   kExecInst = 18,
+  kExecRefId = 19,
   kSecurityIdSource = 22,
   kLastPx = 31,
   kLastQty = 32,

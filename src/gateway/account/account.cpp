@@ -406,10 +406,42 @@ void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, Wal
   orders_.restate_order(engine_id, open_order, entry_time);
 }
 
+void Account::on_broken_execution(EngineId engine_id, const BrokenExecution& execution,
+                                  WallTime entry_time) {
+  if (get_client().sink == nullptr ||
+      (!ownership_.is_restated(engine_id) && ownership_.find_paged_reply(engine_id) == nullptr)) {
+    return;  // The fence reply counts it, so it is restated.
+  }
+  const Instrument* const instrument =
+      get_context().reference_data.find_instrument(execution.instrument_id);
+  if (instrument == nullptr) {
+    return get_client().send_report({.type = ReportType::kAborted});  // As in on_open_order.
+  }
+  ownership_.count_break(engine_id);
+  get_client().send_report({.type = ReportType::kBroken,
+                            .side = execution.side,
+                            .code = static_cast<std::uint16_t>(execution.liquidity),
+                            .time = entry_time,
+                            .order_id = execution.order_id,
+                            .quantity = execution.quantity,
+                            .price = execution.price,
+                            .symbol = instrument->symbol,
+                            .reference = to_underlying(execution.match_number)});
+}
+
+// A killed account has no owner to which its breaks could go. A new session restates them.
+void Account::check_break_count(EngineId engine_id, const FenceReply& reply) const {
+  if (get_client().sink != nullptr &&
+      reply.break_count != get_first_fence_replies()[to_underlying(engine_id)].break_count) {
+    get_client().send_report({.type = ReportType::kAborted});
+  }
+}
+
 void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {
   if (!ownership_.is_restated(engine_id)) {
     on_first_fence_reply(engine_id, reply, commit_time);
   }
+  check_break_count(engine_id, reply);
   if (reply.epoch == get_epoch()) {
     risk_.add_fence_reply(reply);
     if (position_check_) {
@@ -438,9 +470,11 @@ void Account::on_restatement_end(EngineId engine_id) {
 void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply,
                                   WallTime commit_time) {
   // Nothing executes between a kill and the next grant, which only this session can get.
-  if (ownership_.get_kill_fence().add_reply(engine_id, reply) &&
-      !ownership_.is_restated(engine_id)) {
-    on_first_fence_reply(engine_id, reply, commit_time);
+  if (ownership_.get_kill_fence().add_reply(engine_id, reply)) {
+    if (!ownership_.is_restated(engine_id)) {
+      on_first_fence_reply(engine_id, reply, commit_time);
+    }
+    check_break_count(engine_id, reply);
   }
   adopt_final_ledger();
 }
@@ -481,6 +515,9 @@ void Account::on_killed_ledger_loaded(const AccountLedger& ledger, MonotonicTime
 
 // Nothing is reserved then. The exposure says so too, because a repeated kill restarts the fence.
 void Account::adopt_final_ledger() {
+  if (ownership_.get_kill_fence().has_later_break()) {
+    return get_client().send_report({.type = ReportType::kAborted});  // See check_break_count.
+  }
   const AccountLedger* const ledger = ownership_.get_kill_fence().find_final_ledger();
   if (ledger != nullptr && ledger->last_sequence >= get_ledger().last_sequence) {
     // A ledger of the genesis has no event, and reflects the earlier generations.

@@ -181,6 +181,11 @@ void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime c
           mark_changed(*account);
         }
       },
+      [&](const BrokenExecution& execution) {
+        if (Account* const account = find_by_epoch(execution.account_id, execution.epoch)) {
+          account->on_broken_execution(engine_id, execution, engine.get_entry_time());
+        }
+      },
       [&](const DayReply& reply) { engine.on_day_reply(reply.day_number); },
       [&](const CredentialReply& reply) { engine.on_credential_reply(reply); },
       [&](const OrderIdReply& reply) { order_id_replies_.push_back(reply); },

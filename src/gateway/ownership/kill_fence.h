@@ -35,6 +35,7 @@ class KillFence {
     totals_.net_reserved += reply.net_reserved;
     totals_.buy_counter += reply.buy_counter;
     totals_.sell_counter += reply.sell_counter;
+    totals_.break_count += reply.break_count;
     return true;
   }
 
@@ -42,7 +43,12 @@ class KillFence {
   /// order is open then, so the trades have consumed exactly what is reserved.
   [[nodiscard]] bool is_ledger_final(const AccountLedger& ledger) const {
     return epoch_ != Epoch{} && ledger.epoch == epoch_ && unanswered_engines_.none() &&
-           ledger.consumed == totals_.net_reserved;
+           ledger.consumed == totals_.net_reserved && ledger.break_count == totals_.break_count;
+  }
+  /// Returns whether the snapshot has a break that follows the replies. No gateway gets that one.
+  [[nodiscard]] bool has_later_break() const {
+    return ledger_ && ledger_->epoch == epoch_ && unanswered_engines_.none() &&
+           static_cast<std::int16_t>(ledger_->break_count - totals_.break_count) > 0;
   }
 
   /// Has only the sums of the replies' counters.

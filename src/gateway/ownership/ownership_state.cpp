@@ -60,6 +60,12 @@ const FenceReply* OwnershipState::find_paged_reply(EngineId engine_id) const {
   return entry == takeover_->paged_replies.end() ? nullptr : &entry->second.reply;
 }
 
+void OwnershipState::count_break(EngineId engine_id) {
+  FenceReply& reply = is_restated(engine_id) ? takeover_->first_replies[to_underlying(engine_id)]
+                                             : takeover_->paged_replies.at(engine_id).reply;
+  ++reply.break_count;
+}
+
 bool OwnershipState::has_reply(EngineId engine_id, Epoch epoch) const {
   const FenceReply* const paged_reply = find_paged_reply(engine_id);
   return !takeover_->unfenced_engines[to_underlying(engine_id)] ||

@@ -48,6 +48,8 @@ class OwnershipState {
   /// Returns whether `engine_id` has replied to the current `epoch`, perhaps without all orders
   /// yet.
   [[nodiscard]] bool has_reply(EngineId engine_id, Epoch epoch) const;
+  /// The session has got a break of `engine_id` that follows the first reply, paged or not.
+  void count_break(EngineId engine_id);
   void on_ledger_loaded() { has_ledger_ = true; }
   void on_order_restated() { takeover_->progress_time = get_time(); }
   /// Returns true if the state has become kActive.
@@ -97,7 +99,8 @@ class OwnershipState {
   [[nodiscard]] bool are_all_restated() const { return get_unrestated_engines().none(); }
   /// See kFenceReplyTimeout.
   [[nodiscard]] bool are_engines_overdue() const { return takeover_->are_engines_overdue; }
-  /// Returns each engine's reply to the first fence. A missing one has epoch 0.
+  /// Returns each engine's reply to the first fence. A missing one has epoch 0. Its `break_count`
+  /// includes count_break.
   [[nodiscard]] std::span<const FenceReply> get_first_replies() const {
     return takeover_->first_replies;
   }

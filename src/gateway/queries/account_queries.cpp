@@ -49,16 +49,18 @@ std::vector<ExecutionPosition> get_positions(const Account& account, std::uint32
 
 ClientReport make_restated_execution(const StreamEvent& event, Sequence day_start) {
   const auto report = event.get_body<TradeReport>();
-  return {.type = ReportType::kExecuted,
+  const bool is_break = event.type == EventType::kTradeBroken;
+  return {.type = is_break ? ReportType::kBroken : ReportType::kExecuted,
           .is_restated = true,
           .is_of_current_day = event.sequence > day_start,
           .code = static_cast<std::uint16_t>(report.liquidity),
           .time = report.time,
           .order_id = report.order_id,
           .quantity = report.quantity,
-          .executed_quantity = report.chain_quantity,
+          .executed_quantity = is_break ? 0 : report.chain_quantity,
           .price = report.price,
-          .reference = to_underlying(report.match_number)};
+          .reference = to_underlying(is_break ? event.get_body<TradeBreak>().get_match_number()
+                                              : report.match_number)};
 }
 
 // P3: the ledger is exact at the sequence that the response names.
@@ -200,7 +202,7 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
       continue;
     }
     ClientReport report = make_restated_execution(event, day_start);
-    if (queue.day_replay == DayReplay::kNone) {
+    if (queue.day_replay == DayReplay::kNone || report.type == ReportType::kBroken) {
       add_order_identity(event, report);
       report.account_epoch = epochs[index];
     }

@@ -19,7 +19,7 @@ void DayPositions::start_load(StreamSubscriber& stream, const Genesis& genesis,
   account_id_ = ledger.account_id;
   generation_ = genesis.generation;
   on_completion_ = std::move(on_completion);
-  if (ledger.filled != Money{}) {
+  if (ledger.may_have_traded_today()) {
     unread_ranges_ = split_by_generation(
         {stream.get_trading_day().start_sequence.value_or(Sequence{}),
          std::max(ledger.last_sequence, get_generation_range(generation_).after)},
@@ -97,7 +97,7 @@ void DayPositions::apply_event(const StreamEvent& event) {
     fenced_positions_ = {};
     std::ranges::fill(fenced_counts_, 0);
   }
-  if (event.type != EventType::kTradeReport || fence_replies_.empty()) {
+  if (!is_execution(event) || fence_replies_.empty()) {
     return;
   }
   const MatchNumber match_number = event.get_body<TradeReport>().match_number;

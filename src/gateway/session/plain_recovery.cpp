@@ -30,6 +30,10 @@ bool PlainRecovery::withhold_report(const ClientReport& report) {
     add_execution(report);
     return false;
   }
+  if (report.type == ReportType::kBroken && report.is_restated) {
+    has_replayed_executions_ = true;
+    return false;
+  }
   if (report.is_restated) {
     answered_ids_.insert(report.order_id);
   }
@@ -70,8 +74,11 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
   }
   // A restated open quantity reflects the order's executions, so it must follow them.
   // Live executions keep their order, because a cursor counts them.
-  const bool is_execution = report.type == ReportType::kExecuted;
-  if (report.executed_quantity > 0 || withheld_ids_.contains(report.original_order_id) ||
+  // A break follows the execution that it names, which may be yet to be restated.
+  const bool is_break = report.type == ReportType::kBroken;
+  const bool is_execution = report.type == ReportType::kExecuted || is_break;
+  if (is_break || report.executed_quantity > 0 ||
+      withheld_ids_.contains(report.original_order_id) ||
       (is_execution && has_withheld_execution_)) {
     withheld_ids_.insert(report.order_id);
   }

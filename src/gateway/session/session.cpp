@@ -78,6 +78,22 @@ ouch::Executed make_executed(const ClientReport& report) {
   return message;
 }
 
+ouch::BrokenTrade make_broken_trade(const ClientReport& report) {
+  return {.timestamp = ouch::to_timestamp(report.time),
+          .order_id = report.order_id,
+          .match_number = MatchNumber{report.reference},
+          .account_index = report.account_index,
+          .is_restated = report.is_restated,
+          .is_of_current_day = report.is_of_current_day,
+          .side = report.side,
+          .symbol = report.symbol,
+          .broken_quantity = report.quantity,
+          .broken_price = to_underlying(report.price),
+          .sided_liquidity = static_cast<Liquidity>(report.code),
+          .cursor_generation =
+              report.is_restated ? std::optional{report.cursor_generation} : std::nullopt};
+}
+
 ouch::Canceled make_canceled(const ClientReport& report) {
   return {ouch::to_timestamp(report.time), report.order_id, report.quantity,
           static_cast<CancelReason>(report.code), report.account_index};
@@ -217,6 +233,9 @@ void Session::refuse_previous_day_request(const Slot& slot, const auto& request)
 template <typename Request>
 void Session::dispatch_request(const Request& request) {
   constexpr bool kIsQuery = std::same_as<Request, ouch::AccountQuery>;
+  if constexpr (kIsQuery) {
+    omits_breaks_ = request.is_restated ? !request.reports_breaks : omits_breaks_;
+  }
   if (mode_ == RecoveryMode::kUndecided) [[unlikely]] {
     if constexpr (kIsQuery) {
       select_mode(request.is_restated ? RecoveryMode::kCursor : RecoveryMode::kPlain);
@@ -471,6 +490,8 @@ inline void Session::encode_report(const ClientReport& report) {
                                         report.side, report.quantity, report.account_index});
     case ReportType::kExecuted:
       return send_report(make_executed(report));
+    case ReportType::kBroken:
+      return report_break(report);
     case ReportType::kCanceled:
       return send_report(make_canceled(report));
     case ReportType::kRejected:
@@ -485,6 +506,15 @@ inline void Session::encode_report(const ClientReport& report) {
     case ReportType::kFenced:
     case ReportType::kReplayed:
       return;
+  }
+}
+
+// A cursor that misses a break would restate an execution twice. The next end marker corrects it.
+[[gnu::noinline]] void Session::report_break(const ClientReport& report) {
+  if (!omits_breaks_) {
+    send_report(make_broken_trade(report));
+  } else if (!report.is_restated) {
+    abort("a trade was broken, and the query with Restated lacked the option BrokenTrades");
   }
 }
 

@@ -168,6 +168,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// Requests the accounts of the login that this session does not have yet.
   void open_accounts(const AccountIndexSet& excluded_indexes = {});
   void on_account_moved(std::size_t account_index);
+  void report_break(const ClientReport& report);
   void report_move(Slot& slot);
   void report_event(std::optional<ouch::EventCode> event_code);
   /// Waits for the last requests and reports of the previous day, whose order ids the event frees.
@@ -193,6 +194,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;
+  bool omits_breaks_ = false;  // The client keeps a cursor that does not count them.
   bool reports_status_ = false;
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   std::uint16_t pending_grant_count_ = 0;

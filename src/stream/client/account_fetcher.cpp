@@ -109,6 +109,7 @@ bool AccountFetcher::add_reply(QueryId query_id, Query& query, NodeId replica,
   if (query.request.query != AccountQuery::kEvents) {
     page.events = reply_events_;
     page.change = reply.change;
+    page.next_day_start = reply.next_day_start;
     page.unread_range.last = reply.range.after;
     return true;
   }

@@ -20,7 +20,8 @@ struct AccountPage {
   SequenceRange unread_range;  // What remains of the request's range.
   std::vector<StreamEvent> events;
   AccountChange change;
-  // The lowest that any replica reported; see AccountReply.
+  // The lowest that any replica reported; see AccountReply. Without `is_trimmed`, a backward query
+  // has the first day start after its range.
   Sequence refused_end = kMaxSequence;
   Sequence next_day_start = kMaxSequence;
 };

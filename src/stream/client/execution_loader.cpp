@@ -6,6 +6,7 @@
 
 #include "stream/client/range_fetcher.h"
 #include "stream/send_array.h"
+#include "wire/trade_break.h"
 
 namespace kestrel {
 namespace {
@@ -289,7 +290,7 @@ void ExecutionLoader::walk_earlier_generation(ReplayId replay_id, Replay& replay
   const auto visit_event = [&replay, missed_counts](const StreamEvent& event) {
     replay.epochs.add_event(event);
     const auto entry =
-        event.type == EventType::kTradeReport
+        is_execution(event)
             ? missed_counts->find(get_engine_id(event.get_body<TradeReport>().match_number))
             : missed_counts->end();
     if (entry != missed_counts->end()) {
@@ -369,7 +370,7 @@ void ExecutionLoader::start_walk(ReplayId replay_id, Replay& replay) {
 /// Returns false once every engine has its count, or one engine's last match has proved absent.
 bool ExecutionLoader::count_report(Replay& replay, const StreamEvent& event) {
   replay.epochs.add_event(event);
-  if (event.type == EventType::kTradeReport && !add_walked_report(replay, event)) {
+  if (is_execution(event) && !add_walked_report(replay, event)) {
     return false;
   }
   // A reset separates two days with fills also where the day's start is unknown.
@@ -550,7 +551,7 @@ void ExecutionLoader::remove_finished_engines(AccountId account_id, Replay& repl
 
 bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
   replay.epochs.add_event(event);
-  if (event.type != EventType::kTradeReport) {
+  if (!is_execution(event)) {
     return false;
   }
   const MatchNumber match_number = event.get_body<TradeReport>().match_number;

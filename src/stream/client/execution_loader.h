@@ -32,9 +32,9 @@ struct ExecutionPosition {
                                          std::span<const std::uint64_t> cursor,
                                          std::uint8_t generation);
 
-/// Replays an account's trade reports, oldest first and in pages, so that memory does not grow with
-/// their number. A replay waits for matches that have yet to reach the stream. If the journal lacks
-/// some reports, it still delivers those that it can identify.
+/// Replays an account's trade reports and breaks, oldest first and in pages, so that memory does
+/// not grow with their number. A replay waits for matches that have yet to reach the stream. If the
+/// journal lacks some reports, it still delivers those that it can identify.
 ///
 /// The start of a day is a sequence, from which the journal's account index reads forward. A cursor
 /// is a count, so the account's chain is first walked back that far; one page needs no second pass.

@@ -187,6 +187,7 @@ void ReplayServer::send_account_reply(NodeId destination, const AccountRequest& 
   const SequenceRange range = is_forward ? SequenceRange{request.range.after, unread_range.after}
                                          : SequenceRange{unread_range.last, request.range.last};
   AccountReply reply{request, range, lookup.change};
+  reply.next_day_start = catalog_.find_next_day_start(range.last);
   if (lookup.has_read_error && range.is_empty()) {
     const Sequence unreadable_sequence = is_forward ? range.last + 1 : range.last;
     repairer_.on_read_error(unreadable_sequence);

@@ -75,7 +75,7 @@ class RawSession:
 
     def receive_restatement(self):
         """Wait until the first account is active, and record its open orders."""
-        self.send_requests(AccountQuery(is_restated=True))
+        self.send_requests(AccountQuery(is_restated=True, reports_breaks=True))
         while isinstance(report := self.receive_report(), Accepted):
             assert report.is_restated and report.order_id not in self.restated_orders
             self.restated_orders[report.order_id] = report.quantity

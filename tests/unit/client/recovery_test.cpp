@@ -7,7 +7,8 @@ using RecoveryTest = ClientSessionFixture;
 
 TEST_F(RecoveryTest, FirstLoginRequestsNoExecutionsAndAdoptsNextOrderId) {
   accept_login();
-  EXPECT_EQ(take_requests(), Requests{ouch::AccountQuery{.is_restated = true}});
+  EXPECT_EQ(take_requests(),
+            (Requests{ouch::AccountQuery{.is_restated = true, .reports_breaks = true}}));
   restate_order(OrderId{5}, 100);
   receive_report(ouch::AccountQueryResponse{.next_order_id = OrderId{8},
                                             .execution_cursor = ouch::ExecutionCursor{}});
@@ -25,7 +26,8 @@ TEST_F(RecoveryTest, DeliversMissedExecutionsThenResolutionsThenLiveReports) {
 
   start_move(1);
   EXPECT_EQ(take_requests(),
-            (Requests{ouch::AccountQuery{.is_restated = true, .execution_cursor = {{3, 5}}}}));
+            (Requests{ouch::AccountQuery{
+                .is_restated = true, .execution_cursor = {{3, 5}}, .reports_breaks = true}}));
   restate_order(open_id, 70);
   receive_execution(open_id, 5);
   receive_execution(open_id, 20, true);

@@ -40,6 +40,11 @@ std::string describe_report(const ouch::Executed& report) {
                      report.order_id, report.quantity, report.price);
 }
 
+std::string describe_report(const ouch::BrokenTrade& report) {
+  return fmt::format("{}broken {} {}@{}", report.is_restated ? "missed " : "", report.order_id,
+                     report.broken_quantity, report.broken_price);
+}
+
 std::string describe_report(const ouch::Rejected& report) {
   return fmt::format("rejected {} {}", report.order_id,
                      ouch::get_reject_reason_name(report.reason));

@@ -1,0 +1,41 @@
+# Breaking a trade
+
+A break lowers a gross exposure, but raises the other side of a net one, and it can raise a position. It must also reach clients that
+were absent, exactly once. No order may pay for any of this.
+
+## The order of the steps
+
+1. An admin node finds the match by a binary search of the trade journal: an engine's match numbers rise along the stream.
+2. The sequencer checks it against the day's breaks, and orders the match's engine to break it.
+3. The engine corrects both accounts' counters, uses up a match number, and tells the owners, the feed and the sequencer.
+4. The sequencer publishes one event for each account. Each is a control at every engine, and the request has its outcome only now.
+
+| Option | Verdict |
+|---|---|
+| **The engine first, as for a trade** | Chosen. A break has a position among its engine's executions, so fences, cursors and restatements treat it as one |
+| The stream first | A fence could not tell whether a restated break precedes it. A client would get it twice or never |
+| Restate all of the day's breaks at each login | Each client would have to keep the breaks that it has seen, also across days |
+| Keep every match at the engine, or an index at the sequencer | Costs each trade memory or a write |
+| A new outcome of `OrderResponse` | The gateway's response path would test for it, and its order may be gone. `BrokenExecution` is a message of its own |
+
+Only the chosen design was built. The others lost by these arguments.
+
+## Net exposure and credit
+
+A gateway could correct its counters from `BrokenExecution`, but a break of an earlier generation, a takeover between steps 3 and 4,
+and a day roll each need a case of their own. Instead the owner of a net or position-limited account takes a new epoch, as after a mode
+switch, and the fences return the counters. Its orders wait for that round trip. A gross account only applies the event.
+
+The account's retained credit rises by the value, until the engines have reported its use. `models/credit.pml` checks both modes:
+
+| Scenario | States | Mutants that it rejects |
+|---|---|---|
+| `BREAK_GROSS` | 340,191 | The credit returns twice |
+| `BREAK_NET` | 3,081,239 | The break is no control; no new fence; nothing is retained |
+
+## Cursors
+
+An execution cursor counts breaks. A client that follows the 0.3.1 manual counts only Executed, so after a live break its cursor would
+be low, and its next login would repeat an execution. Such a session is therefore closed at a live break, and the end marker corrects it.
+
+A killed account has no owner, so no live report. Its session is closed if the ledger's count of breaks exceeds that of the kill's fences.

@@ -1,0 +1,71 @@
+#include "admin/api/call.h"
+#include "admin/api/handlers.h"
+#include "admin/queries/match_search.h"
+#include "stream/client/range_fetcher.h"
+
+namespace kestrel::admin {
+namespace {
+
+/// The sequencer knows only the breaks of its own generation.
+ApiResult<bool> has_earlier_break(Call& call, const BreakOrder& order, SequenceRange day_range) {
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  day_range.last = get_base_sequence(genesis);
+  bool is_broken = false;
+  for (SequenceRange range : split_by_generation(day_range, genesis)) {
+    while (!range.is_empty()) {
+      const auto page = call.get_reader().fetch_account_page(
+          {range, order.buyer.account_id, AccountQuery::kEvents});
+      KESTREL_RETURN_IF_ERROR(page);
+      is_broken |= std::ranges::any_of(page->events, [&](const StreamEvent& event) {
+        return event.type == EventType::kTradeBroken &&
+               event.get_body<TradeBreak>().get_match_number() == order.match_number;
+      });
+      range = page->unread_range;
+    }
+  }
+  return is_broken;
+}
+
+/// Returns an order without terms if the current day has no such match.
+ApiResult<BreakOrder> fetch_break_order(Call& call, MatchNumber match_number) {
+  const auto sequence = call.begin_read();
+  KESTREL_RETURN_IF_ERROR(sequence);
+  const auto day = call.get_cluster().fetch_trading_day(call.get_reader(), *sequence);
+  KESTREL_RETURN_IF_ERROR(day);
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  const SequenceRange day_range{day->start_sequence.value_or(Sequence{}), *sequence};
+  const std::uint8_t generation = get_generation(Sequence{to_underlying(match_number)});
+  for (const SequenceRange range : split_by_generation(day_range, genesis)) {
+    if (get_generation(range.last) != generation) {
+      continue;
+    }
+    auto order = find_match(match_number, range,
+                            std::bind_front(&ClusterReader::visit_range, &call.get_reader()));
+    KESTREL_RETURN_IF_ERROR(order);
+    if (std::optional<BreakOrder>& terms = *order) {
+      const auto is_broken =
+          generation == genesis.generation ? false : has_earlier_break(call, *terms, day_range);
+      KESTREL_RETURN_IF_ERROR(is_broken);
+      terms->day_number = *is_broken ? BreakOrder::kBrokenEarlier : day->day_number;
+      return *terms;
+    }
+  }
+  return BreakOrder{.match_number = match_number};
+}
+
+}  // namespace
+
+// The sequencer decides even for an unknown match, because the request may repeat an earlier day's.
+ApiResult<Json> break_trade(Call& call) {
+  const auto match_number = call.get_value<MatchNumber>("match_number");
+  if (!call.find_value<std::string>("reason")) {
+    return make_api_error(kInvalidArgument,
+                          "expected reason (--reason TEXT), for the audit record");
+  }
+  const auto order = fetch_break_order(call, match_number);
+  KESTREL_RETURN_IF_ERROR(order);
+  return call.submit_request({.event = make_event(EventType::kBreakOrdered, kNoAccount, *order)},
+                             fmt::format("match {}", match_number));
+}
+
+}  // namespace kestrel::admin

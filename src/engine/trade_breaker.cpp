@@ -1,0 +1,44 @@
+#include "engine/trade_breaker.h"
+
+namespace kestrel {
+
+void TradeBreaker::break_trade(const BreakOrder& order, WallTime time) {
+  const BreakReport report{
+      .break_number = matcher_.allocate_match_number(), .time = time, .order = order};
+  channels_.send_message(make_sequencer_node(), report);
+  for (const StreamEvent& event : report.make_events()) {
+    break_execution(event.account_id, event.get_body<TradeBreak>());
+  }
+  feed_.write_message(order.instrument_id,
+                      itch::BrokenTrade{.match_number = to_underlying(order.match_number)});
+}
+
+void TradeBreaker::break_execution(AccountId account_id, const TradeBreak& execution) {
+  const AccountIndex index = accounts_.find_index(account_id);
+  EngineAccount& account = accounts_[index];
+  account.record_break(is_buy(execution.side), execution.get_value(), execution.break_number);
+  ++break_counts_[index];
+  responses_.report_event({.match_number = execution.get_match_number(),
+                           .account_id = account_id,
+                           .order_id = execution.order_id,
+                           .price = execution.price,
+                           .quantity = execution.quantity,
+                           .instrument_id = execution.instrument_id,
+                           .code = static_cast<std::uint16_t>(execution.liquidity),
+                           .type = OrderEventType::kBroken,
+                           .side = execution.side});
+  if (account.owner != kNoGateway) {
+    channels_.send_message(make_gateway_node(account.owner),
+                           BrokenExecution{.side = execution.side,
+                                           .liquidity = execution.liquidity,
+                                           .account_id = account_id,
+                                           .epoch = accounts_.read_control(index).epoch,
+                                           .match_number = execution.get_match_number(),
+                                           .order_id = execution.order_id,
+                                           .quantity = execution.quantity,
+                                           .price = execution.price,
+                                           .instrument_id = execution.instrument_id});
+  }
+}
+
+}  // namespace kestrel
