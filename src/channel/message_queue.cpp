@@ -33,7 +33,7 @@ void MessageQueue::confirm_messages(std::uint64_t count) {
     if (end_index < block.count) {
       break;
     }
-    if (spare_blocks_.size() < kMaxSpareBlockCount) {
+    if (spare_blocks_.size() < kMaxSpareBlockCount && first_block->use_count() == 1) {
       spare_blocks_.reserve(kMaxSpareBlockCount);
       spare_blocks_.push_back(std::move(*first_block));
     }
@@ -66,7 +66,13 @@ ByteBuffer MessageQueue::copy_messages(std::uint64_t previous_count) const {
 }
 
 void MessageQueue::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, begin_count_, copy_messages(begin_count_));
+  save_fields(checkpoint, begin_count_, std::uint64_t{size_});
+  for (const std::shared_ptr<Block>& block : blocks_) {
+    const std::size_t start =
+        block->offsets[begin_count_ - std::min(begin_count_, block->previous_count)];
+    checkpoint.write_shared_bytes(
+        Bytes{block->bytes}.subspan(start, block->offsets[block->count] - start), block);
+  }
 }
 
 void MessageQueue::load_state(Bytes& checkpoint) {
@@ -80,7 +86,7 @@ void MessageQueue::load_state(Bytes& checkpoint) {
 
 void MessageQueue::add_block() {
   if (spare_blocks_.empty()) {
-    spare_blocks_.push_back(std::make_unique<Block>());
+    spare_blocks_.push_back(std::make_shared<Block>());
   }
   tail_ = blocks_.emplace_back(std::move(spare_blocks_.back())).get();
   spare_blocks_.pop_back();

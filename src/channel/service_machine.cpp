@@ -174,6 +174,14 @@ void ServiceMachine::save_state(CheckpointWriter& checkpoint) const {
   service_.save_state(checkpoint);
 }
 
+std::size_t ServiceMachine::estimate_checkpoint_size() const {
+  std::size_t size = service_.estimate_state_size();
+  for (const auto& [peer, channel] : channels_.get_channels()) {
+    size += channel.state.outbound.get_size();
+  }
+  return size;
+}
+
 Result<> ServiceMachine::check_state(Bytes checkpoint) const {
   return is_flat_checkpoint(checkpoint)
              ? Result<>{}

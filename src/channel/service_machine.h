@@ -20,6 +20,7 @@ class ServiceMachine : public StateMachine {
   void prefetch_commands(std::span<const Command> commands) override;
   void on_history_started(HistoryId id) override;
   void save_state(CheckpointWriter& checkpoint) const override;
+  std::size_t estimate_checkpoint_size() const override;
   Result<> check_state(Bytes checkpoint) const override;
   void load_state(Bytes checkpoint) override;
 

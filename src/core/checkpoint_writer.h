@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "core/bytes.h"
@@ -27,23 +28,33 @@ class CheckpointWriter {
   CheckpointWriter& operator=(const CheckpointWriter&) = delete;
 
   void write_bytes(Bytes bytes) { fill_range(extend_size(bytes.size()), bytes); }
+  /// Appends `bytes`, and copies them later. They do not change while a copy of `owner` exists.
+  void write_shared_bytes(Bytes bytes, std::shared_ptr<const void> owner);
   /// Reserves the next `size` bytes for `source`, and returns their offset.
   [[nodiscard]] std::size_t reserve_range(const SnapshotSource& source, std::size_t size);
   void fill_range(std::size_t offset, Bytes bytes);
 
   /// Fills about `max_size` more bytes of the reserved ranges.
   void copy_next_part(std::size_t max_size);
-  [[nodiscard]] bool is_complete() const { return sources_.empty(); }
+  [[nodiscard]] bool is_complete() const { return sources_.empty() && shared_ranges_.empty(); }
   [[nodiscard]] std::size_t get_size() const { return size_; }
   /// Fills what remains of the reserved ranges, and returns the checkpoint.
   [[nodiscard]] ByteBuffer take_bytes();
 
  private:
+  struct SharedRange {
+    std::size_t offset = 0;
+    Bytes bytes;  // Not yet copied.
+    std::shared_ptr<const void> owner;
+  };
+
   std::size_t extend_size(std::size_t added_size);
+  void copy_shared_ranges(std::size_t max_size);
 
   ByteBuffer buffer_;
   std::size_t size_ = 0;
   std::vector<const SnapshotSource*> sources_;  // Those with an incomplete range.
+  std::vector<SharedRange> shared_ranges_;
 };
 
 /// Returns the complete result of `state.save_state`.

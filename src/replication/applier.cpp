@@ -19,7 +19,7 @@ constexpr std::size_t kSmallStateBytes = 4 << 20;
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kMaxRetainedCheckpointIntervals = 4;
 constexpr Duration kPrepareInterval = 10ms;
-/// Allows for the channels' queues, which StateMachine::estimate_state_size omits.
+/// Allows for the growth of the channels' queues between two estimates.
 constexpr std::size_t kMaxUnestimatedBytes = 2 << 20;
 constexpr std::size_t kMaxUnpreparedBytes = 1 << 20;
 /// Copying the state is spread over this time, so that no single poll is delayed much.
@@ -170,8 +170,7 @@ std::uint64_t Applier::get_checkpoint_interval() const {
 }
 
 std::size_t Applier::estimate_checkpoint_size() const {
-  return std::max(state_machine_.get_application().estimate_state_size(),
-                  image_ ? image_->bytes.size() : 0);
+  return std::max(state_machine_.estimate_checkpoint_size(), image_ ? image_->bytes.size() : 0);
 }
 
 /// Without a prepared buffer, the event loop would allocate and page in the whole checkpoint.

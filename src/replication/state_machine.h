@@ -97,6 +97,10 @@ class StateMachine {
   /// the same bytes, so a hash of them is the state digest. Large tables belong in a
   /// SnapshotVector, which is copied while later commands are applied.
   virtual void save_state(CheckpointWriter& checkpoint) const = 0;
+  /// Like Application::estimate_state_size, for the whole state.
+  [[nodiscard]] virtual std::size_t estimate_checkpoint_size() const {
+    return application_.estimate_state_size();
+  }
   /// Fails if `checkpoint`, a checksum-verified result of save_state, needs a newer release.
   [[nodiscard]] virtual Result<> check_state(Bytes /*checkpoint*/) const { return {}; }
   /// Replaces the whole state with `checkpoint`, which has passed check_state.

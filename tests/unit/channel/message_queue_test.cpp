@@ -39,6 +39,31 @@ TEST(MessageQueueTest, MatchesAFlatBufferAcrossBlocksAndCheckpoints) {
   }
 }
 
+TEST(MessageQueueTest, CheckpointCopiesLaterTheMessagesOfItsInstant) {
+  MessageQueue queue;
+  const auto push_trades = [&queue] {
+    for (int count = 0; count < 5000; ++count) {
+      queue.push_message(Trade{.match_number = MatchNumber{queue.get_end_count()}});
+    }
+  };
+  push_trades();
+  queue.confirm_messages(100);
+  const ByteBuffer expected_messages = queue.copy_messages(100);
+  CheckpointWriter writer;
+  queue.save_state(writer);
+  writer.copy_next_part(10'000);
+  EXPECT_FALSE(writer.is_complete());
+
+  queue.confirm_messages(queue.get_end_count());
+  push_trades();  // Would reuse the confirmed blocks.
+  queue = {};
+  const ByteBuffer checkpoint = writer.take_bytes();
+  Bytes bytes = checkpoint;
+  queue.load_state(bytes);
+  EXPECT_EQ(queue.get_begin_count(), 100);
+  EXPECT_EQ(queue.copy_messages(100), expected_messages);
+}
+
 TEST(MessageQueueTest, ReadsWholeMessagesWithTheirTimes) {
   MessageQueue queue;
   for (int index = 1; index <= 4; ++index) {
