@@ -96,18 +96,30 @@ RingConnection::RingConnection(int socket, std::shared_ptr<void> mapping, bool i
       mapping_{std::move(mapping)} {}
 
 std::size_t RingConnection::write(Bytes bytes) {
+  const std::size_t size = stage(bytes);
+  publish();
+  return size;
+}
+
+std::size_t RingConnection::stage(Bytes bytes) {
   std::size_t written_size = 0;
   while (written_size < bytes.size()) {
     const std::size_t size = std::min(bytes.size() - written_size, kMaxRecordSize);
-    if (!outbound_.push(0, {}, bytes.subspan(written_size, size))) {
+    if (!outbound_.stage(0, {}, bytes.subspan(written_size, size))) {
       break;
     }
     written_size += size;
   }
+  return written_size;
+}
+
+void RingConnection::publish() {
+  if (outbound_.has_staged_records()) {
+    outbound_.publish();
+  }
   if (outbound_.take_wakeup_request()) [[unlikely]] {
     ::send(socket_, "", 1, MSG_NOSIGNAL);  // If it fails, a wakeup is queued or the end is closed.
   }
-  return written_size;
 }
 
 std::optional<Bytes> RingConnection::read(MutableBytes buffer, std::size_t max_count) {

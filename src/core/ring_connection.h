@@ -38,6 +38,11 @@ class RingConnection {
 
   /// Writes a prefix of `bytes` and returns its size.
   std::size_t write(Bytes bytes);
+  /// Like `write`, but the other end sees the bytes only after `publish`. See RingProducer::stage.
+  std::size_t stage(Bytes bytes);
+  /// Does nothing if no bytes are staged.
+  void publish();
+  [[nodiscard]] const RingProducer& get_outbound_ring() const { return outbound_; }
   [[nodiscard]] bool is_writable() { return outbound_.has_space(kMaxRecordSize); }
 
   [[nodiscard]] bool has_input() const { return inbound_.has_record(); }

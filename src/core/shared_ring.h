@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/bytes.h"
@@ -89,37 +90,34 @@ class RingProducer : public SharedRing {
   explicit RingProducer(MutableBytes memory, std::uint64_t label = 0);
 
   /// Queues `header` followed by `body`, at most 65,535 bytes. Returns false if the ring is full.
+  /// Requires !has_staged_records().
   [[nodiscard]] bool push(std::uint8_t tag, Bytes header, Bytes body) {
-    const std::size_t size = header.size() + body.size();
-    const std::uint64_t line_count = count_lines(size);
-    const std::uint64_t start = find_start(line_count);
-    const std::uint64_t end = start + line_count;
-    if (!has_space_through(end)) [[unlikely]] {
-      return false;
-    }
-    std::byte* const payload = get_line(start) + sizeof(RecordHeader);
-    std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), payload));
-    // An older payload can look like the next header. Only then is that line taken from the
-    // consumer, which will poll it.
-    if (has_record_at(end)) [[unlikely]] {
-      store_header(end, {});
-    }
-    store_header(start, {get_sequence(start), static_cast<std::uint16_t>(size), tag});
-    if (start != position_) [[unlikely]] {
-      store_header(position_, {.sequence = get_sequence(position_), .is_wrap = 1});
-    }
-    position_ = end;
-    // Not the line at `end`, which the consumer's polling would take back.
-    prefetch_line_for_write(get_line(end + 1));
-    prefetch_line_for_write(get_line(end + 2));
-    return true;
+    return write_record</*IsFirstLineStaged=*/false>(tag, header, body);
+  }
+
+  /// Like `push`, but the consumer sees no staged record before `publish`.
+  ///
+  /// A store to the line that the consumer polls delays all later stores until that line arrives.
+  /// A producer with several rings stages their records, and then requests those lines together.
+  [[nodiscard]] bool stage(std::uint8_t tag, Bytes header, Bytes body) {
+    return has_staged_records() ? write_record<false>(tag, header, body)
+                                : write_record<true>(tag, header, body);
+  }
+  [[nodiscard]] bool has_staged_records() const { return staged_header_.sequence != 0; }
+  /// These two require has_staged_records().
+  void prefetch_polled_line() const { prefetch_line_for_write(get_line(staged_position_)); }
+  void publish() {
+    std::memcpy(get_line(staged_position_) + sizeof(RecordHeader), staged_payload_.data(),
+                staged_payload_.size());
+    store_header(staged_position_, std::exchange(staged_header_, {}));
   }
 
   [[nodiscard]] bool has_space(std::size_t size) {
     return has_space_through(find_start(count_lines(size)) + count_lines(size));
   }
 
-  /// After `push`: returns true once for each sleep of the consumer, which the caller then ends.
+  /// After `push` or `publish`: returns true once for each sleep of the consumer, which the caller
+  /// then ends.
   [[nodiscard]] bool take_wakeup_request() {
     if (!control_->can_consumer_sleep.load(std::memory_order_relaxed)) {
       return false;
@@ -130,6 +128,55 @@ class RingProducer : public SharedRing {
   }
 
  private:
+  template <bool IsFirstLineStaged>
+  [[nodiscard]] bool write_record(std::uint8_t tag, Bytes header, Bytes body) {
+    const std::size_t size = header.size() + body.size();
+    const std::uint64_t line_count = count_lines(size);
+    const std::uint64_t start = find_start(line_count);
+    const std::uint64_t end = start + line_count;
+    if (!has_space_through(end)) [[unlikely]] {
+      return false;
+    }
+    std::byte* const payload = get_line(start) + sizeof(RecordHeader);
+    if (IsFirstLineStaged && start == position_) {
+      copy_staged_part(header, payload, 0);
+      copy_staged_part(body, payload, header.size());
+    } else {
+      std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), payload));
+    }
+    // An older payload can look like the next header. Only then is that line taken from the
+    // consumer, which will poll it.
+    if (has_record_at(end)) [[unlikely]] {
+      store_header(end, {});
+    }
+    RecordHeader first_header{get_sequence(start), static_cast<std::uint16_t>(size), tag};
+    if (start != position_) [[unlikely]] {
+      store_header(start, first_header);
+      first_header = {.sequence = get_sequence(position_), .is_wrap = 1};
+    }
+    if constexpr (IsFirstLineStaged) {
+      staged_position_ = position_;
+      staged_header_ = first_header;
+    } else {
+      store_header(position_, first_header);
+    }
+    position_ = end;
+    // Not the line at `end`, which the consumer's polling would take back.
+    prefetch_line_for_write(get_line(end + 1));
+    prefetch_line_for_write(get_line(end + 2));
+    return true;
+  }
+
+  /// Writes `part` at `offset` of the record's `payload`, except for the bytes of its first line.
+  void copy_staged_part(Bytes part, std::byte* payload, std::size_t offset) {
+    const std::size_t staged_size =
+        std::min(part.size(), staged_payload_.size() - std::min(offset, staged_payload_.size()));
+    if (staged_size > 0) {
+      std::memmove(staged_payload_.data() + offset, part.data(), staged_size);
+    }
+    std::copy(part.begin() + staged_size, part.end(), payload + offset + staged_size);
+  }
+
   [[nodiscard]] std::uint64_t find_start(std::uint64_t line_count) const {
     const std::uint64_t remaining_count = count_lines_to_end(position_);
     return line_count <= remaining_count ? position_ : position_ + remaining_count;
@@ -144,6 +191,9 @@ class RingProducer : public SharedRing {
   }
 
   std::uint64_t read_position_;  // Reloaded only when the ring appears full.
+  std::uint64_t staged_position_ = 0;
+  RecordHeader staged_header_;  // Its sequence is 0 if no record is staged.
+  std::array<std::byte, kLineSize - sizeof(RecordHeader)> staged_payload_{};
 };
 
 /// What tells whether a ring has a record, until the consumer's next `pop`.

@@ -71,6 +71,7 @@ TEST_F(RingServerTest, ShortWriteIsFollowedByOnWritable) {
   connect_client();
   const std::string text(1 << 20, 'x');
   const std::size_t size = server_->write(kFirstId, to_payload(text));
+  server_->flush();
   ASSERT_LT(size, text.size());
   EXPECT_EQ(serve_clients(), "");
   EXPECT_EQ(read_client(), text.substr(0, size));
@@ -106,6 +107,7 @@ TEST_F(RingServerTest, ReportWakesASleepingClient) {
   connect_client();
   EXPECT_FALSE(is_client_ready_to_poll());
   server_->write(kFirstId, to_payload("report"));
+  server_->flush();
   EXPECT_TRUE(is_client_ready_to_poll());
   EXPECT_EQ(read_client(), "report");
   EXPECT_EQ(read_client(), "");

@@ -99,6 +99,33 @@ TEST(SharedRingTest, MatchesQueueAcrossWrapsRestartsAndPayloadsThatLookLikeHeade
   }
 }
 
+TEST(SharedRingTest, ShowsStagedRecordsOnlyOncePublishedAndLosesThemInARestart) {
+  RingMemory<kRingCapacity> memory;
+  ObservedProducer producer{memory.bytes};
+  RingConsumer consumer{memory.bytes, false};
+  std::vector<std::string> staged_payloads;
+  std::mt19937 random{1};
+  for (int step = 0; step < 100'000; ++step) {
+    const ByteBuffer payload = make_deceptive_payload(random() % 300, producer.position_);
+    const std::size_t header_size = std::min<std::size_t>(random() % 80, payload.size());
+    if (producer.stage(0, Bytes{payload}.first(header_size), Bytes{payload}.subspan(header_size))) {
+      staged_payloads.push_back(to_text(payload));
+    }
+    ASSERT_FALSE(consumer.has_record());
+    if (random() % 10 == 0) {
+      producer = ObservedProducer{memory.bytes};
+      staged_payloads.clear();
+    } else if (random() % 3 == 0) {
+      producer.publish();
+      for (const std::string& expected : std::exchange(staged_payloads, {})) {
+        ASSERT_TRUE(consumer.has_record());
+        ASSERT_EQ(to_text(consumer.peek().value().payload), expected);
+        consumer.pop();
+      }
+    }
+  }
+}
+
 /// Ends a child process within `push`: it copies `payload`, and then faults on `unreadable_bytes`.
 void interrupt_push(RingProducer& producer, Bytes payload, Bytes unreadable_bytes) {
   const pid_t pid = ::fork();
