@@ -82,6 +82,10 @@ void AccountTable::submit_requests() {
   }
   for (const auto& [account, request] : requests_) {
     account->submit_request(request);
+    if (const AccountIndex index = indexes_.find_index(account->get_id());
+        index != kNoAccountIndex) {
+      prefetch_line(&current_[index]);  // For the response.
+    }
     if (account->has_held_requests()) [[unlikely]] {
       holding_.add(*account);
       mark_changed(*account);
@@ -104,28 +108,33 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
       on_rare_message(engine_id, bytes, commit_time);
       continue;
     }
-    const auto message = load_value<OrderResponse>(bytes);
-    if (const Account* const account = find_current(message.account_id)) [[likely]] {
+    // Filled in place: the copy of a struct that was just written waits for every earlier store.
+    EngineResponse& response = responses_[response_count_++];
+    response.engine_id = engine_id;
+    response.message = load_value<OrderResponse>(bytes);
+    response.entry_time = engine.get_entry_time();
+    response.commit_time = commit_time;
+    response.request = engine.take_pending_request(response.message);
+    if (const Account* const account = find_current(response.message.account_id)) [[likely]] {
       account->prefetch_order_fields();
     }
-    responses_.push_back({engine_id, message, engine.take_pending_request(message),
-                          engine.get_entry_time(), commit_time});
-    if (responses_.size() == kPrefetchBatchSize) [[unlikely]] {
+    if (response_count_ == responses_.size()) [[unlikely]] {
       apply_responses();
     }
   }
 }
 
 void AccountTable::apply_responses() {
-  for (const EngineResponse& response : responses_) {
+  const std::span responses{responses_.data(), response_count_};
+  for (const EngineResponse& response : responses) {
     if (const Account* const account = find_current(response.message.account_id)) [[likely]] {
       account->get_orders().prefetch_order(response.message.order_id);
     }
   }
-  for (const EngineResponse& response : responses_) {
+  for (const EngineResponse& response : responses) {
     apply_response(response);
   }
-  responses_.clear();
+  response_count_ = 0;
 }
 
 inline void AccountTable::apply_response(const EngineResponse& response) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <map>
 #include <memory>
@@ -49,7 +50,7 @@ class AccountTable {
     order_id_replies_.clear();
   }
   void flush_responses() {
-    if (!responses_.empty()) {
+    if (response_count_ > 0) {
       apply_responses();
     }
   }
@@ -117,7 +118,8 @@ class AccountTable {
   std::size_t current_count_ = 0;
   std::multimap<AccountId, std::unique_ptr<Account>> noncurrent_;
   boost::container::static_vector<BatchedRequest, kPrefetchBatchSize> requests_;
-  boost::container::static_vector<EngineResponse, kPrefetchBatchSize> responses_;
+  std::size_t response_count_ = 0;
+  std::array<EngineResponse, kPrefetchBatchSize> responses_;
   std::vector<OrderIdReply> order_id_replies_;
 };
 

@@ -515,6 +515,11 @@ inline bool OrderTracker::on_replace_answered(Order& order, const OrderResponse&
   return response.outcome != Outcome::kIgnored && !order.is_of_previous_day;
 }
 
+inline Symbol OrderTracker::get_symbol(const Order& order) const {
+  return context_.reference_data.find_instrument(order.instrument_id)->symbol;
+}
+
+// It omits the symbol, whose lookup would cost an execution or a cancel a cache miss.
 inline ClientReport OrderTracker::describe_order(ReportType type, const Order& order,
                                                  std::uint64_t reference, WallTime time) const {
   return {.type = type,
@@ -524,7 +529,6 @@ inline ClientReport OrderTracker::describe_order(ReportType type, const Order& o
           .order_id = order.id,
           .quantity = order.open_quantity,
           .price = order.price,
-          .symbol = context_.reference_data.find_instrument(order.instrument_id)->symbol,
           .minimum_quantity = order.minimum_quantity,
           .reference = reference,
           .attributes = order.attributes};
@@ -541,12 +545,14 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
   switch (message.outcome) {
     case Outcome::kAccepted:
       report.type = ReportType::kAccepted;
+      report.symbol = get_symbol(order);
       report.commit_time = order.requests_commit_time ? response.commit_time : WallTime{};
       context_.metrics.latency_histogram.record_value(
           to_wrapping_microseconds(context_.now.monotonic) - order.arrival_time_us);
       break;
     case Outcome::kReplaced:
       report.type = ReportType::kReplaced;
+      report.symbol = get_symbol(order);
       if (message.completed_request != MessageType{}) {
         order.kept_reserve_price = {};
       }
@@ -577,6 +583,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
     case Outcome::kIgnored:
       report.type = ReportType::kRejected;
       report.quantity = order.open_quantity;
+      report.symbol = get_symbol(order);
       has_report = message.outcome == Outcome::kRejected && !is_reduction_answer;
       order.open_quantity = is_reduction_answer ? order.open_quantity : 0;
       break;
@@ -606,6 +613,7 @@ void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order
   insert_order(order);
   ClientReport report =
       describe_order(ReportType::kAccepted, order, open_order.order_reference, entry_time);
+  report.symbol = get_symbol(order);
   report.is_restated = true;
   report.executed_quantity = order.executed_quantity;
   client_.send_report(report);

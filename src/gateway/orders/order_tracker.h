@@ -217,9 +217,11 @@ class OrderTracker {
   void send_or_withhold_report(ClientReport& report);
 
   void update_order(Order& order, const EngineResponse& response);
+  [[nodiscard]] Symbol get_symbol(const Order& order) const;
   [[nodiscard]] ClientReport describe_order(ReportType type, const Order& order,
                                             std::uint64_t reference, WallTime time) const;
 
+  // An order touches the members through `engine_counts_`. See Account::prefetch_order_fields.
   const AccountContext& context_;
   AccountId account_id_;
   std::uint32_t pending_count_ = 0;
@@ -230,12 +232,12 @@ class OrderTracker {
   bool has_side_masks_ = false;
   bool are_reductions_stopped_ = false;
   bool is_ahead_of_stream_ = false;
-  ReleaseBound bound_;
   /// Unanswered requests that may cancel other orders, and unsent reductions.
   std::uint32_t unbounded_count_ = 0;
   std::uint32_t pending_replace_count_ = 0;
   OrderId highest_replacement_id_{};
   std::uint32_t barrier_count_ = 0;
+  ReleaseBound bound_;
   boost::container::small_vector<EngineCounts, 8> engine_counts_;  // Indexed by EngineId.
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
   /// has sent a mass cancel or has had a large book maintains it.

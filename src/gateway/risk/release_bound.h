@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
+#include <memory>
 
 #include "core/money.h"
 
@@ -56,16 +57,20 @@ class ReleaseBound {
   [[nodiscard]] RequestPosition get_oldest_position() const { return oldest_position_; }
 
   void on_request_held() {
+    if (!later_) {
+      later_ = std::make_unique<LaterReleases>();
+    }
     ++held_count_;
-    push_and_grow(later_releases_, LaterRelease{});
+    push_and_grow(later_->shares, LaterRelease{});
   }
 
   /// The reductions that directly followed it precede the next held request.
   void on_oldest_request_decided() {
-    releasable_ += later_releases_.front().releasable;
-    later_released_ -= later_releases_.front().released;
-    later_released_buys_ -= later_releases_.front().released_buys;
-    later_releases_.pop_front();
+    const LaterRelease& oldest = later_->shares.front();
+    releasable_ += oldest.releasable;
+    later_->released -= oldest.released;
+    later_->released_buys -= oldest.released_buys;
+    later_->shares.pop_front();
     ++oldest_position_;
     --held_count_;
   }
@@ -80,10 +85,10 @@ class ReleaseBound {
     if (LaterRelease* const later = find_later_release(position)) [[unlikely]] {
       later->releasable -= max_release;
       later->released += released;
-      later_released_ += released;
+      later_->released += released;
       const Money buys{is_buy ? static_cast<std::int64_t>(released.amount) : 0};
       later->released_buys += buys;
-      later_released_buys_ += buys;
+      later_->released_buys += buys;
     } else {
       releasable_ -= max_release;
     }
@@ -92,11 +97,13 @@ class ReleaseBound {
   /// Returns the most that the earlier unanswered requests can release.
   [[nodiscard]] Usage get_releasable() const { return releasable_; }
   /// Returns what the later requests have released. The oldest undecided one must not use it.
-  [[nodiscard]] Usage get_later_released() const { return later_released_; }
+  [[nodiscard]] Usage get_later_released() const {
+    return held_count_ == 0 ? Usage{} : later_->released;
+  }
   /// Returns the part of that amount that one side has released.
   [[nodiscard]] Money get_later_released(bool is_buy) const {
-    return is_buy ? later_released_buys_
-                  : Money{static_cast<std::int64_t>(later_released_.amount)} - later_released_buys_;
+    const Money buys = held_count_ == 0 ? Money{} : later_->released_buys;
+    return is_buy ? buys : Money{static_cast<std::int64_t>(get_later_released().amount)} - buys;
   }
 
  private:
@@ -106,19 +113,24 @@ class ReleaseBound {
     Money released_buys;  // A part of `released`.
   };
 
+  /// Only an account that has held a request has these, so they are not in its cache lines.
+  struct LaterReleases {
+    /// For each held request, the share of the reductions between it and the next.
+    boost::circular_buffer<LaterRelease> shares;
+    Usage released;  // The sums over `shares`.
+    Money released_buys;
+  };
+
   /// Returns null if no held request precedes `position`.
   [[nodiscard]] LaterRelease* find_later_release(RequestPosition position) {
     const std::uint32_t index = position - oldest_position_ - 1;
-    return index < held_count_ ? &later_releases_[index] : nullptr;
+    return index < held_count_ ? &later_->shares[index] : nullptr;
   }
 
   Usage releasable_;
-  Usage later_released_;  // The sum over `later_releases_`.
   RequestPosition oldest_position_ = 0;
   std::uint32_t held_count_ = 0;
-  /// For each held request, the share of the reductions between it and the next.
-  boost::circular_buffer<LaterRelease> later_releases_;
-  Money later_released_buys_;
+  std::unique_ptr<LaterReleases> later_;
 };
 
 }  // namespace kestrel::gateway
