@@ -87,7 +87,8 @@ class Account:
         orders = self._table.orders
         if isinstance(request, ReplaceOrder) and request.original_order_id not in orders:
             raise UnknownOrderError(f"order {request.original_order_id} is not open")
-        request = replace(request, order_id=request.order_id or self.next_order_id)
+        if not request.order_id:
+            request = replace(request, order_id=self.next_order_id)
         if request.order_id < self._min_order_id:
             raise ValueError(f"order_id {request.order_id} is below {self._min_order_id}")
         if request.order_id > max(self._min_order_id, _FIRST_DENSE_ORDER_ID):

@@ -71,9 +71,10 @@ class Client:
         makes the order fill or kill if it equals `quantity`. With a `cross`, the order executes
         only in that auction.
         """
-        return self._get_writable_account(account_index, is_order=True).submit_request(EnterOrder(
-            order_id, side, quantity, symbol, price, time_in_force, cross=cross,
-            client_order_id=client_order_id, account_index=account_index,
+        account = self._get_writable_account(account_index, is_order=True)
+        return account.submit_request(EnterOrder(
+            order_id or account.next_order_id, side, quantity, symbol, price, time_in_force,
+            cross=cross, client_order_id=client_order_id, account_index=account_index,
             post_only="P" if is_post_only else None, minimum_quantity=minimum_quantity))
 
     @defer_signals()
@@ -85,8 +86,9 @@ class Client:
 
         The replacement inherits neither `is_post_only` nor `minimum_quantity`.
         """
-        return self._get_writable_account(account_index, is_order=True).submit_request(ReplaceOrder(
-            original_order_id, order_id, quantity, price, time_in_force,
+        account = self._get_writable_account(account_index, is_order=True)
+        return account.submit_request(ReplaceOrder(
+            original_order_id, order_id or account.next_order_id, quantity, price, time_in_force,
             client_order_id=client_order_id, account_index=account_index,
             post_only="P" if is_post_only else None, minimum_quantity=minimum_quantity))
 
@@ -160,8 +162,18 @@ class Client:
         return event
 
     def wait_until_ready(self, timeout: float = 5.0) -> None:
-        """Wait until every account accepts orders. Raise TimeoutError or StoppedError."""
-        self._wait_until(self._session.are_all_accounts_ready, timeout, "login")
+        """Wait until every account accepts orders. Raise TimeoutError or StoppedError.
+
+        `timeout` starts again while restated orders and executions arrive, so a large book fits.
+        """
+        session = self._session
+        while True:
+            previous_count = session.max_restated_count
+            self._wait_until(lambda: (session.are_all_accounts_ready()
+                                      or session.max_restated_count > previous_count),
+                             timeout, "login")
+            if session.are_all_accounts_ready():
+                return
 
     def is_account_ready(self, account_index: int = 0) -> bool:
         return self._get_account(account_index).is_ready

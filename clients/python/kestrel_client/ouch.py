@@ -1,5 +1,6 @@
 """Encoder and decoders for the OUCH 5.0 messages in `messages`, for both directions."""
 
+import struct
 from collections.abc import Iterator, Mapping
 from dataclasses import fields
 from typing import Any, NamedTuple, TypeVar
@@ -17,6 +18,18 @@ class _Option(NamedTuple):
     value_type: type
 
 
+class _Layout(NamedTuple):
+    """What the codec needs of one message class. Reflection on each message would dominate it."""
+
+    fixed_format: struct.Struct  # Without the type byte.
+    fixed_fields: list[tuple[str, type, int]]  # Each name, type and size.
+    fixed_names: list[str]
+    text_names: list[str]
+    option_defaults: dict[str, Any]  # In field order.
+    defaults: dict[str, Any]  # Of every field.
+
+
+_INTEGER_FORMATS = {1: "B", 2: "H", 4: "I", 8: "Q"}
 _OPTIONS = {
     "minimum_quantity": _Option(3, 4, int),
     "post_only": _Option(12, 1, str),
@@ -58,16 +71,44 @@ _OPTION_NAMES = {(message_class, option.tag): name
                  for name, option in _OPTIONS.items() if hasattr(message_class, name)}
 
 
+def _make_layout(message_class: type[Message]) -> _Layout:
+    defaults = {field.name: field.default for field in fields(message_class)}
+    fixed_fields: list[tuple[str, type, int]] = [
+        (field.name, type(field.default), field.metadata["size"])
+        for field in fields(message_class) if "size" in field.metadata]
+    formats = [f"{size}s" if value_type is str else _INTEGER_FORMATS[size]
+               for _, value_type, size in fixed_fields]
+    return _Layout(struct.Struct(">" + "".join(formats)), fixed_fields,
+                   [name for name, _, _ in fixed_fields],
+                   [name for name, value_type, _ in fixed_fields if value_type is str],
+                   {field.name: field.default for field in fields(message_class)
+                    if field.name in _OPTIONS and "size" not in field.metadata}, defaults)
+
+
+class _LayoutCache(dict[type[Message], _Layout]):
+    def __missing__(self, message_class: type[Message]) -> _Layout:
+        return self.setdefault(message_class, _make_layout(message_class))
+
+
+_LAYOUTS = _LayoutCache()
+
+
 def encode_message(message: Message) -> bytes:
     """Return `message` without framing. Raise ValueError if a value does not fit its field."""
-    fixed_part = message.TYPE
+    layout = _LAYOUTS[type(message)]
+    values = vars(message)
+    try:
+        fixed_part = message.TYPE + layout.fixed_format.pack(*[
+            soup.encode_text(name, values[name], size) if value_type is str else values[name]
+            for name, value_type, size in layout.fixed_fields])
+    except (struct.error, AttributeError, TypeError):
+        for name, value_type, size in layout.fixed_fields:
+            _encode_value(name, value_type, values[name], size)  # Its error names the field.
+        raise
     options: list[tuple[int, bytes]] = []
-    for field in fields(message):
-        value = getattr(message, field.name)
-        if size := field.metadata.get("size"):
-            fixed_part += _encode_value(field.name, type(field.default), value, size)
-        elif field.name in _OPTIONS and value != field.default:
-            options += _encode_option(field.name, value)
+    for name, default in layout.option_defaults.items():
+        if values[name] != default:
+            options += _encode_option(name, values[name])
     options += message.extra_options
     if not options and message.OMITS_EMPTY_APPENDAGE:
         return fixed_part
@@ -124,18 +165,20 @@ def _decode_message(payload: bytes, classes: Mapping[bytes, type[_MessageType]])
     message_class = classes.get(payload[:1])
     if message_class is None:
         raise DecodeError(f"OUCH message type {payload[:1]!r} is unknown")
-    values: dict[str, Any] = {}
-    offset = 1
-    for field in fields(message_class):
-        if size := field.metadata.get("size"):
-            data = payload[offset:offset + size]
-            values[field.name] = _decode_value(field.name, type(field.default), data)
-            offset += size
+    layout = _LAYOUTS[message_class]
+    offset = 1 + layout.fixed_format.size
     if len(payload) < offset:
         raise DecodeError(f"{message_class.__name__} has {len(payload)} of {offset} bytes")
+    # A frozen dataclass's `__init__` makes a call for each field.
+    message = object.__new__(message_class)
+    values = vars(message)
+    values.update(layout.defaults)
+    values.update(zip(layout.fixed_names, layout.fixed_format.unpack_from(payload, 1)))
+    for name in layout.text_names:
+        values[name] = soup.decode_text(values[name])
     if len(payload) > offset or not message_class.OMITS_EMPTY_APPENDAGE:
         values.update(_decode_options(payload[offset:], message_class))
-    return message_class(**values)
+    return message
 
 
 def _decode_options(appendage: bytes, message_class: type[Message]) -> dict[str, Any]:

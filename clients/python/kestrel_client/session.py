@@ -44,6 +44,9 @@ class Session:
         self.is_batching = False
         self.is_takeover_pending = True  # From the start or a move, until Login Accepted.
         self.last_close_cause = "none"
+        # The most restated reports of one session, so that repeated logins are no progress.
+        self.max_restated_count = 0
+        self._restated_count = 0
         self._addresses = addresses
         self._credentials = credentials
         self._config = config
@@ -258,6 +261,7 @@ class Session:
         if not is_resumed:
             self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_MOVES))
             self._statuses.on_list_requested()
+            self._restated_count = 0
         if self._config.reports_trading_status:  # The request may have been lost before a resume.
             self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_STATUS))
 
@@ -308,6 +312,9 @@ class Session:
         if report.account_index >= len(self.accounts):
             return  # The login has more accounts than the application uses.
         account = self.accounts[report.account_index]
+        if getattr(report, "is_restated", False):
+            self._restated_count += 1
+            self.max_restated_count = max(self.max_restated_count, self._restated_count)
         if isinstance(report, Rejected):
             self._on_rejected(account, report)
         elif (isinstance(report, AccountQueryResponse) and report.execution_cursor is not None

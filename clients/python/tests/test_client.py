@@ -8,6 +8,7 @@ import sys
 import time
 from collections import Counter
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from mock_gateway import CONFIG, PASSWORD, open_order
@@ -182,6 +183,29 @@ def test_example_enters_order(addresses):
         [sys.executable, example, "USER", PASSWORD, "AB", "12.5", *addresses],
         env={**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY)}, text=True, timeout=60)
     assert output == "order 1 accepted at 12.5000\n"
+
+
+def test_login_timeout_starts_again_with_each_restated_report(client, exchange, addresses,
+                                                              monkeypatch):
+    for _ in range(4):
+        exchange.execute_order(open_order(client), 1)
+    client.log_out()
+    second = Client(addresses, "USER", PASSWORD, config=CONFIG)
+    second.set_execution_cursor({})
+    session = second._session
+    # Each report takes 3 s of this clock, and is sent once the client has read the previous one.
+    monkeypatch.setattr("kestrel_client.client.time",
+                        SimpleNamespace(monotonic=lambda: 3.0 * session.max_restated_count))
+
+    def send_report_and_wait(report, send_report=exchange.send_report):
+        count = session.max_restated_count
+        send_report(report)
+        while getattr(report, "is_restated", False) and session.max_restated_count == count:
+            time.sleep(0.001)
+
+    monkeypatch.setattr(exchange, "send_report", send_report_and_wait)
+    with second:
+        assert sum(isinstance(event, Executed) for event in second.poll_events()) == 4
 
 
 def test_logout_waits_for_pending_cancels(client, exchange):
