@@ -102,8 +102,12 @@ void LoadThread::queue_flush(std::uint32_t session_index) {
   }
 }
 
+// A send to a socket takes microseconds, and a thread has dozens of sessions. After each one, the
+// loop reads the reports and adds the requests that are due, so that neither waits for a whole
+// pass.
 void LoadThread::flush_sessions() {
-  while (!flush_queue_.empty() && flush_queue_.front().time <= context_.now) {
+  for (std::size_t count = context_.sockets.uses_rings() ? flush_queue_.size() : 1;
+       count > 0 && !flush_queue_.empty() && flush_queue_.front().time <= context_.now; --count) {
     const std::uint32_t session_index = flush_queue_.front().session_index;
     flush_queue_.pop_front();
     is_flush_queued_[session_index] = false;
