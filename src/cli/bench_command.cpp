@@ -85,6 +85,7 @@ Result<bench::BenchOptions> resolve_options(const BenchArguments& arguments) {
                       .rates = {rate / static_cast<double>(options.shard.count)},
                       .end_time = options.warmup + from_seconds(arguments.duration_seconds),
                       .seed = arguments.seed.value_or(std::random_device{}())};
+  options.cluster.expected_rate = rate;
   // One send for each request would take more CPU than the cluster has; see journal/pacing.md.
   constexpr double kRatePerDelayMicrosecond = 15'000;
   const double default_delay_us =

@@ -32,8 +32,12 @@ struct ClusterOptions {
   std::vector<GenesisAccount> accounts;
   std::vector<Instrument> instruments;
   bool has_ring_clients = false;  // Clients use shared memory, which changes the best layout.
+  double expected_rate = 0;       // Orders a second; 0 if unknown.
   bool is_benchmark = false;      // Then the accounts of `accounts_path` are test data too.
 
+  /// Above this rate, two CPUs cannot run the standbys, nor one the sequencer's replicas. See
+  /// journal/capacity.md.
+  [[nodiscard]] bool is_high_rate() const { return has_ring_clients && expected_rate > 4e6; }
   /// Only test accounts get broker logins, each of which spans unrelated accounts.
   [[nodiscard]] bool has_test_accounts() const { return is_benchmark || accounts_path.empty(); }
 };

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "cluster/cluster_options.h"
 #include "config/deployment.h"
 
 namespace kestrel {
@@ -11,6 +12,6 @@ namespace kestrel {
 /// has a CPU to itself and yields otherwise. Returns false, and changes nothing, if there are too
 /// few CPUs for polling.
 [[nodiscard]] bool assign_cpus(Deployment& deployment, std::span<const int> cpus,
-                               bool has_ring_clients);
+                               const ClusterOptions& options);
 
 }  // namespace kestrel

@@ -131,8 +131,8 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   assign_hosts(deployment);
   KESTREL_RETURN_IF_ERROR(assign_ports(deployment, options.base_port));
 
-  const bool is_polling = deployment.hosts.size() == 1 && profile.is_polling &&
-                          assign_cpus(deployment, cpus, options.has_ring_clients);
+  const bool is_polling =
+      deployment.hosts.size() == 1 && profile.is_polling && assign_cpus(deployment, cpus, options);
 
   KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options, affects_defaults));
   choose_default_settings(deployment, is_polling);
