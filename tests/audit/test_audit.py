@@ -273,7 +273,22 @@ def sweep_beyond_volatility_band(events):
     change_market_fills(events, price="1")
 
 
+def change_market_breaks(events, **fields):
+    for event in select_events(events, "market_trades"):
+        event["rows"] = [row | fields if row["liquidity"] == "broken" else row
+                         for row in event["rows"]]
+
+
+def erase_market_breaks(events):
+    for event in select_events(events, "market_report"):
+        if decode_report(bytes.fromhex(event["message"])).kind == "broken":
+            event["message"] = b"S".ljust(10).hex()
+
+
 MUTATIONS = {
+    "applied_break_reverses_its_fills_once break_is_reported_once_after_its_execution":
+        lambda events: change_market_breaks(events, match_number="1"),
+    "new_session_gets_every_break": erase_market_breaks,
     "post_only_never_takes minimum_quantity_is_met immediate_order_never_rests":
         lambda events: change_market_requests(events, is_post_only=True, minimum_quantity=7,
                                               time_in_force="3"),

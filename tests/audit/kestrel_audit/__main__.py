@@ -93,7 +93,7 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
     if not injector.faults.keys() >= set(fault_names):
         sys.exit(f"--fault must be one of: {', '.join(injector.faults)}")
     stop_event = threading.Event()
-    thread_count = 3 * ACCOUNT_PAIR_COUNT + 2 + len(market.logins) + engine_count
+    thread_count = 3 * ACCOUNT_PAIR_COUNT + 3 + len(market.logins) + engine_count
     with ThreadPoolExecutor(thread_count) as executor:
         futures = [executor.submit(workload.run_sessions, logins, generator.random(), stop_event)
                    for logins in workload.login_groups]
@@ -108,6 +108,7 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
                     for login in market.logins]
         futures += [executor.submit(market.run_phases, symbol, generator.random(), stop_event)
                     for symbol in market.symbols]
+        futures.append(executor.submit(market.run_breaks, generator.random(), stop_event))
         if arguments.rate:
             futures.append(executor.submit(run_background_load, arguments, cluster, recorder))
         try:

@@ -1,12 +1,12 @@
 """Checks the events of MarketWorkload against the market rules. See docs/market.md."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Any
 
 from .history import NEVER, History
 from .market_workload import COLLAR_BPS, EVENT_PREFIX, VOLATILITY_BPS
-from .protocol import DAY, MARKET_PRICE, Request, decode_report
+from .protocol import DAY, MARKET_PRICE, Report, Request, decode_report
 from .record import Event
 from .risk_desk import UNITS_PER_DOLLAR, parse_amount
 
@@ -20,6 +20,7 @@ class Fill:
     quantity: int
     price: int
     liquidity: str
+    match_number: int
 
     @property
     def is_in_auction(self) -> bool:
@@ -32,6 +33,7 @@ class Order:
     send_index: int
     ack_index: int = NEVER
     fills: list[Fill] = field(default_factory=list)
+    breaks: list[Fill] = field(default_factory=list)  # Their quantities are negative.
 
     def list_taken_prices(self) -> list[int]:
         return [fill.price for fill in self.fills if fill.liquidity == "taker"]
@@ -46,14 +48,22 @@ class Action:
     result: dict[str, Any] = field(default_factory=dict)
 
 
+@dataclass
+class SessionReports:
+    account_id: int
+    start_index: int
+    reports: list[Report] = field(default_factory=list)
+
+
 class MarketHistory:
     def __init__(self, events: list[Event]) -> None:
         self.orders: dict[int, dict[int, Order]] = defaultdict(dict)  # By account and order id.
         self.symbol_actions: dict[str, list[Action]] = defaultdict(list)
         self.credits: dict[int, list[Action]] = defaultdict(list)
         self.final_balances: dict[int, Event] = {}
+        self.break_actions: dict[int, list[Action]] = defaultdict(list)  # By match number.
+        self.sessions: dict[str, SessionReports] = {}
         self._actions: dict[str, Action] = {}
-        self._account_ids: dict[str, int] = {}  # By session.
         for index, event in enumerate(events):
             if event["type"].startswith(EVENT_PREFIX):
                 self._add_event(index, event["type"].removeprefix(EVENT_PREFIX), event)
@@ -64,20 +74,24 @@ class MarketHistory:
 
     def _add_event(self, index: int, event_type: str, event: Event) -> None:
         if event_type == "session":
-            self._account_ids[event["session"]] = event["account_ids"][0]
+            self.sessions[event["session"]] = SessionReports(event["account_ids"][0], index)
         elif event_type == "request" and event["request"]["kind"] == "enter":
             order = Order(Request(**event["request"]), index)
-            self.orders[self._account_ids[event["session"]]][order.request.order_id] = order
+            self.orders[self.sessions[event["session"]].account_id][order.request.order_id] = order
         elif event_type == "report":
             report = decode_report(bytes.fromhex(event["message"]))
+            session = self.sessions[event["session"]]
+            session.reports.append(report)
             if report.is_ack:
-                self.orders[self._account_ids[event["session"]]][report.order_id].ack_index = index
+                self.orders[session.account_id][report.order_id].ack_index = index
         elif event_type == "action":
             action = self._actions[event["request_id"]] = Action(event, index)
             if "symbol" in event:
                 self.symbol_actions[event["symbol"]].append(action)
             elif "account_id" in event:
                 self.credits[event["account_id"]].append(action)
+            elif "match_number" in event:
+                self.break_actions[int(event["match_number"])].append(action)
         elif event_type == "outcome":
             action = self._actions[event["request_id"]]
             action.end_index, action.sequence = index, event["sequence"]
@@ -87,9 +101,10 @@ class MarketHistory:
             self.final_balances[event["account_id"]] = event
         elif event_type == "trades":
             for row in event["rows"]:
-                self.orders[event["account_id"]][int(row["order_id"])].fills.append(Fill(
+                order = self.orders[event["account_id"]][int(row["order_id"])]
+                (order.breaks if row["liquidity"] == "broken" else order.fills).append(Fill(
                     int(row["sequence"]), int(row["quantity"]), parse_amount(row["price"]),
-                    row["liquidity"]))
+                    row["liquidity"], int(row["match_number"])))
 
 
 def check_order(history: History, order: Order) -> None:
@@ -155,7 +170,7 @@ def check_credit(history: History, market: MarketHistory, account_id: int) -> No
                 parse_amount(action.arguments.get("amount") or action.arguments["balance"]))
                for action in market.credits[account_id]]
     fills = [(fill.sequence, -fill.quantity * fill.price)
-             for order in market.orders[account_id].values() for fill in order.fills]
+             for order in market.orders[account_id].values() for fill in order.fills + order.breaks]
     available_amount = 0
     for sequence, change in sorted(changes + fills):
         available_amount += change
@@ -166,6 +181,36 @@ def check_credit(history: History, market: MarketHistory, account_id: int) -> No
                        == (0, -sum(change for _, change in fills)), answer=answer)
 
 
+def check_exported_breaks(history: History, market: MarketHistory, order: Order) -> None:
+    expected = [(fill.match_number, -fill.quantity, fill.price) for fill in order.fills
+                for action in market.break_actions.get(fill.match_number, []) if action.sequence]
+    history.coverage["broken_fills"] += len(expected)
+    history.check_rule("applied_break_reverses_its_fills_once", len(set(expected)) == len(expected)
+                       and sorted(expected) == sorted((row.match_number, row.quantity, row.price)
+                                                      for row in order.breaks), order=order)
+
+
+def check_reported_breaks(history: History, market: MarketHistory, session: SessionReports) -> None:
+    """Each session is a plain one, so it gets the whole day before its first answer."""
+    orders = market.orders[session.account_id]
+    counts: Counter[tuple[str, int, int]] = Counter()
+    for report in session.reports:
+        key = report.order_id, report.match_number
+        counts[report.kind, *key] += 1
+        if report.kind == "broken":
+            history.check_rule(
+                "break_is_reported_once_after_its_execution",
+                counts["broken", *key] == counts["executed", *key] == 1 and any(
+                    row.match_number == report.match_number
+                    for row in orders[report.order_id].breaks), report=report)
+    if any(report.kind == "answer" for report in session.reports):
+        missing = [row for order_id, order in orders.items() for row in order.breaks
+                   if not counts["broken", order_id, row.match_number]
+                   and any(action.sequence and action.end_index < session.start_index
+                           for action in market.break_actions[row.match_number])]
+        history.check_rule("new_session_gets_every_break", not missing, missing=missing)
+
+
 def check_market(history: History, events: list[Event]) -> None:
     market = MarketHistory(events)
     for symbol, actions in market.symbol_actions.items():
@@ -173,8 +218,11 @@ def check_market(history: History, events: list[Event]) -> None:
         for order in orders:
             if order.fills:
                 check_order(history, order)
+                check_exported_breaks(history, market, order)
         for previous, action, next_action in zip(actions, actions[1:], actions[2:]):
             check_phase(history, orders, action, next_action,
                         is_closed=previous.arguments.get("auction") == "closing")
     for account_id in market.final_balances:
         check_credit(history, market, account_id)
+    for session in market.sessions.values():
+        check_reported_breaks(history, market, session)

@@ -1,10 +1,11 @@
-"""Orders of every type, on instruments that pass through halts, calls and volatility bands."""
+"""Orders of every type, on instruments that pass through halts, calls and breaks."""
 
 import itertools
 import random
 import string
 import threading
 import time
+from collections import deque
 from contextlib import closing, suppress
 from typing import Any
 
@@ -31,6 +32,7 @@ class MarketWorkload:
         self._recorder = recorder.add_prefix(EVENT_PREFIX)
         self._desk = RiskDesk(cluster, self._recorder)
         self._addresses = addresses
+        self._match_numbers: deque[int] = deque(maxlen=10)  # The newest live ones.
         prefix = "".join(random.choices(string.ascii_uppercase, k=3))
         self.symbols = [f"AM{prefix}{engine_id}" for engine_id in range(engine_count)]
         for engine_id, symbol in enumerate(self.symbols):
@@ -56,7 +58,9 @@ class MarketWorkload:
             with suppress(OSError), closing(session):
                 session.connect()
                 while time.monotonic() < end_time and not stop_event.wait(0.02):
-                    session.receive_reports(0)
+                    self._match_numbers.extend([
+                        report.match_number for report in session.receive_reports(0)
+                        if report.kind == "executed" and not report.is_restated])
                     session.send_requests([self._make_request(next(order_ids), generator)])
 
     def run_phases(self, symbol: str, seed: float, stop_event: threading.Event) -> None:
@@ -81,6 +85,14 @@ class MarketWorkload:
                 result = self._desk.apply_action(f"instrument/{name}", symbol=symbol, **arguments)
                 self._recorder.add_event("result", symbol=symbol, result=result)
                 stop_event.wait(generator.uniform(0, 0.8))
+
+    def run_breaks(self, seed: float, stop_event: threading.Event) -> None:
+        """Break recent matches, some of which are broken already."""
+        generator = random.Random(seed)
+        while not stop_event.wait(generator.uniform(0, 1)):
+            if self._match_numbers:
+                self._desk.run_action("trades/break", reason="audit",
+                                      match_number=str(generator.choice(self._match_numbers)))
 
     def settle_accounts(self) -> None:
         """Cancel every order, and record each account's final answer and its trades."""

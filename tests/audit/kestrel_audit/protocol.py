@@ -95,6 +95,7 @@ REPORT_LAYOUTS = {
     "C": ("canceled", ">9xIIB", "order_id quantity reason"),
     "M": ("modified", ">9xIxI", "order_id quantity"),
     "E": ("executed", ">9xIIQxQ", "order_id quantity price match_number"),
+    "B": ("broken", ">9xIQ15x", "order_id match_number"),
     "J": ("rejected", ">9xIH14x", "order_id reason"),
     "Q": ("answer", ">9xI", "order_id"),
     "X": ("mass_cancel", ">9xI12x", "order_id"),
