@@ -114,15 +114,23 @@ void Auctioneer::refresh_instrument(InstrumentId instrument_id) {
 }
 
 void Auctioneer::close_day() {
-  for (const auto& [instrument_id, call] : calls_) {
-    InstrumentStatus status = statuses_.get_status(instrument_id);
-    status.phase = TradingPhase::kClosed;
-    status.cross = CrossType::kNone;
-    status.is_volatility_call = false;
-    statuses_.set_status(status);
+  while (!calls_.empty()) {
+    close_instrument(calls_.begin()->first);
   }
   clear();
   book_.clear();
+}
+
+void Auctioneer::close_instrument(InstrumentId instrument_id) {
+  InstrumentStatus status = statuses_.get_status(instrument_id);
+  status.phase = TradingPhase::kClosed;
+  status.cross = CrossType::kNone;
+  status.is_volatility_call = false;
+  statuses_.set_status(status);
+  if (const auto call = calls_.extract(instrument_id)) {
+    schedule_.erase({call.mapped().due_time, instrument_id});
+    book_.end_count(instrument_id);
+  }
 }
 
 void Auctioneer::start_day() {

@@ -38,6 +38,8 @@ class Auctioneer {
   void refresh_instrument(InstrumentId instrument_id);
   /// Closes the instruments in a call. No order rests.
   void close_day();
+  /// Ends its call, if it has one, without an auction. No order rests.
+  void close_instrument(InstrumentId instrument_id);
   void start_day();
 
   /// Returns whether run_due_work may start a cross.

@@ -818,6 +818,11 @@ void Engine::complete_commands() {
 }
 
 void Engine::change_instrument(const Instrument& instrument) {
+  if (instrument.is_delisted()) {
+    auctioneer_.close_instrument(instrument.id);
+    feed_.delist_instrument(instrument.id);
+    return set_instrument(instrument);
+  }
   const std::vector<InstrumentRules>& instruments = market_.get_instruments();
   const bool is_band_changed = to_underlying(instrument.id) < instruments.size() &&
                                market_.get_rules(instrument.id).get_band() !=
@@ -837,8 +842,9 @@ void Engine::change_instrument(const Instrument& instrument) {
 }
 
 void Engine::set_instrument(const Instrument& instrument) {
-  market_.set_instrument(instrument.id, {instrument.tick_size, instrument.lower_band,
-                                         instrument.upper_band, instrument.is_halted});
+  market_.set_instrument(instrument.id,
+                         {instrument.is_delisted() ? Price{} : instrument.tick_size,
+                          instrument.lower_band, instrument.upper_band, instrument.is_halted});
   orders_.add_instrument(instrument.id, instrument.tick_size);
 }
 

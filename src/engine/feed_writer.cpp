@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMinBufferSize = 256 << 10;
 constexpr std::size_t kMaxKeptBufferSize = 16 << 20;
+constexpr itch::Reason kDelistedReason = *pad_text<itch::Reason>("DLST");
 
 }  // namespace
 
@@ -30,6 +31,11 @@ void FeedWriter::list_instrument(InstrumentId instrument_id, const Symbol& symbo
   write_message(instrument_id, itch::Directory{.symbol = symbol});
 }
 
+void FeedWriter::delist_instrument(InstrumentId instrument_id) {
+  set_trading_state(instrument_id, itch::TradingState::kHalted, kDelistedReason);
+  has_added_instruments_ = true;  // The directory differs from that of the genesis.
+}
+
 void FeedWriter::set_trading_state(InstrumentId instrument_id, itch::TradingState state,
                                    itch::Reason reason) {
   if (!is_listed(instrument_id)) {
@@ -48,6 +54,9 @@ void FeedWriter::start_session(std::uint32_t day_number, std::span<const Order* 
   write_system_event(itch::SystemCode::kLastMessage);
   next_ = {.day_number = day_number};
   system_codes_.clear();
+  for (Listing& listing : directory_) {
+    listing.is_listed = listing.is_listed && listing.reason != kDelistedReason;
+  }
   append_marker(FeedMarker::Kind::kSessionStart);
   write_system_event(itch::SystemCode::kFirstMessage);
   write_directory();
@@ -108,7 +117,7 @@ void FeedWriter::clear_state() {
   directory_.clear();
   system_codes_.clear();
   for (const Instrument& instrument : genesis_.instruments) {
-    if (instrument.engine_id == engine_id_) {
+    if (instrument.engine_id == engine_id_ && !instrument.is_delisted()) {
       list_instrument(instrument.id, instrument.symbol);
     }
   }

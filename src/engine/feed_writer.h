@@ -77,6 +77,8 @@ class FeedWriter {
 
   /// Adds an instrument of this engine to the directory, if it is new. It starts halted.
   void list_instrument(InstrumentId instrument_id, const Symbol& symbol);
+  /// Halts it, and omits it from the next session's directory.
+  void delist_instrument(InstrumentId instrument_id);
   /// Writes nothing if both values are unchanged, or if the instrument is not listed.
   void set_trading_state(InstrumentId instrument_id, itch::TradingState state,
                          itch::Reason reason = itch::kNoReason);

@@ -13,7 +13,7 @@
 namespace kestrel {
 
 struct InstrumentRules {
-  Price tick_size{};  // 0 if the instrument is unknown.
+  Price tick_size{};  // 0 if the instrument is unknown or delisted.
   Price lower_band{};
   Price upper_band{};
   Flag is_halted = false;

@@ -104,12 +104,12 @@ std::optional<RejectReason> StatusTable::check_order(InstrumentId instrument_id,
 
 Price StatusTable::get_reference_price(InstrumentId instrument_id) const {
   const InstrumentRules& rules = market_.get_rules(instrument_id);
-  const Price price = last_trades_.get_trade(instrument_id).price;
+  const std::uint32_t tick = to_underlying(rules.tick_size);  // It may be newer than the trade.
+  const Price price{to_underlying(last_trades_.get_trade(instrument_id).price) / tick * tick};
   if (price != Price{} && rules.get_band().contains(price)) {
     return price;
   }
   const PriceRange band = rules.get_band().round_inward(rules.tick_size);
-  const std::uint32_t tick = to_underlying(rules.tick_size);
   return Price{std::midpoint(to_underlying(band.lower), to_underlying(band.upper)) / tick * tick};
 }
 

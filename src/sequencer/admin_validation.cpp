@@ -120,6 +120,10 @@ Instrument merge_instrument(Instrument existing, const Instrument& requested,
                             InstrumentChange change) {
   if (change == InstrumentChange::kSetHalted) {
     existing.is_halted = requested.is_halted;
+  } else if (change == InstrumentChange::kSetTickSize) {
+    existing.tick_size = requested.tick_size;
+  } else if (change == InstrumentChange::kDelist) {
+    existing.lower_band = existing.upper_band = existing.highest_upper_band = Price{};
   } else {
     existing.lower_band = requested.lower_band;
     existing.upper_band = requested.upper_band;
@@ -128,9 +132,25 @@ Instrument merge_instrument(Instrument existing, const Instrument& requested,
   return existing;
 }
 
+// While the market is closed, no order rests, and the open refuses each one that was checked
+// earlier.
+RequestStatus check_listing_change(const Instrument& instrument, const ExchangeState& state) {
+  if (state.get_market().phase != MarketPhase::kClosed) {
+    return kWrongMarketPhase;
+  }
+  if (instrument.is_delisted()) {
+    return kOk;
+  }
+  const std::uint32_t tick = to_underlying(instrument.tick_size);
+  return tick != 0 && to_underlying(instrument.upper_band) / tick * tick >=
+                          to_underlying(instrument.lower_band)
+             ? kOk
+             : kInvalidArgument;
+}
+
 RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
                                   const ExchangeState& state) {
-  if (change > InstrumentChange::kSetBands) {
+  if (change > InstrumentChange::kDelist) {
     return kInvalidArgument;
   }
   auto instrument = event.get_body<Instrument>();
@@ -148,6 +168,9 @@ RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
     return kCapacityExceeded;
   }
   event.set_body(instrument);
+  if (change == InstrumentChange::kSetTickSize || change == InstrumentChange::kDelist) {
+    return check_listing_change(instrument, state);
+  }
   return is_valid_instrument(instrument, state.get_market().engine_count) ? kOk : kInvalidArgument;
 }
 

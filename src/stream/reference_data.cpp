@@ -148,7 +148,12 @@ void ReferenceData::set_instrument(const Instrument& instrument) {
   const std::size_t index = to_underlying(instrument.id);
   instruments_.resize(std::max(instruments_.size(), index + 1));
   instruments_[index] = instrument;
-  instrument_ids_[std::bit_cast<std::uint64_t>(instrument.symbol)] = instrument.id;
+  const auto key = std::bit_cast<std::uint64_t>(instrument.symbol);
+  if (!instrument.is_delisted()) {
+    instrument_ids_[key] = instrument.id;
+  } else if (find_instrument(instrument.symbol) == &instruments_[index]) {
+    instrument_ids_.erase(key);  // After a compaction, a later listing can have the symbol already.
+  }
 }
 
 void ReferenceData::set_market_state(MarketState market_state) {

@@ -589,3 +589,12 @@ def test_market_is_halted_and_reopened_with_an_auction(cluster, console):
     console.confirm_action(select_button("#instruments", "uncross"))
     console.wait_for_text("#instruments", r"closed at 100\.00")
     assert RiskDesk(cluster).fetch_json("market status")["closing_band_bps"] == 0
+
+
+def test_tick_changes_and_symbol_is_delisted_between_days(cluster, console):
+    RiskDesk(cluster).end_day()
+    console.browser.execute_script("location.hash = 'market'")
+    console.confirm_action("#instruments button[data-action*='/set-tick']", tick_size="0.25")
+    console.wait_for_text("#instruments", r"SYM000\s+closed\s+0\s+0\.25")
+    console.confirm_action("#instruments button[data-action*='/delist']")
+    wait_for_value(lambda: "SYM000" in console.read_text("#instruments"), False)

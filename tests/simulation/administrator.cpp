@@ -62,6 +62,9 @@ void Administrator::schedule_actions(Duration end_time) {
 }
 
 bool Administrator::remove_restrictions() {
+  if (scenario_.has_auctions && truth_.market_phase == MarketPhase::kClosed) {
+    change_tick_size();
+  }
   const std::vector<AdminRequest> requests = list_lifting_requests();
   for (const AdminRequest& request : requests) {
     client_.submit_delayed_request(request, random_.draw_value<Duration>({0ms, 0ms, 20ms}));
@@ -214,6 +217,14 @@ void Administrator::change_bands() {
   instrument.lower_band = Price{kMidPrice - kTickSize * random_.draw_between(2, 12)};
   instrument.upper_band = Price{kMidPrice + kTickSize * random_.draw_between(2, 12)};
   client_.submit_instrument(InstrumentChange::kSetBands, instrument);
+}
+
+/// It races the next open. Clients keep their prices, but an auction's can then be between those.
+void Administrator::change_tick_size() {
+  Instrument instrument = random_.draw_element(truth_.instruments);
+  instrument.tick_size =
+      Price{instrument.tick_size == Price{kTickSize} ? kTickSize / 4 : kTickSize};
+  client_.submit_instrument(InstrumentChange::kSetTickSize, instrument);
 }
 
 void Administrator::add_instrument() {

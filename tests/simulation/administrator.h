@@ -38,6 +38,7 @@ class Administrator {
   TradingScope draw_scope();
   void add_trading_lifting_requests(std::vector<AdminRequest>& requests) const;
   void change_bands();
+  void change_tick_size();
   void add_instrument();
   void add_account();
   void import_account();

@@ -352,10 +352,12 @@ void ModelEngine::run_auction(InstrumentId instrument_id) {
   auto& coverage = truth_.environment.coverage;
   const Instrument& instrument = instruments_.at(instrument_id);
   const bool is_closing = phases_.get_cross(instrument_id) == CrossType::kClosing;
-  NaiveAuction auction{.lower_price = to_underlying(instrument.lower_band),
-                       .upper_price = to_underlying(instrument.upper_band),
-                       .tick_size = to_underlying(instrument.tick_size),
-                       .reference_price = phases_.get_reference_price(instrument_id)};
+  const std::int64_t tick = to_underlying(instrument.tick_size);
+  NaiveAuction auction{
+      .lower_price = (to_underlying(instrument.lower_band) + tick - 1) / tick * tick,
+      .upper_price = to_underlying(instrument.upper_band),
+      .tick_size = tick,
+      .reference_price = phases_.get_reference_price(instrument_id)};
   std::vector<TrueOrder*> orders;
   for (TrueOrder* const order : resting_orders_) {
     if (order->instrument_id == instrument_id &&

@@ -75,8 +75,9 @@ bool ModelPhases::accepts_order(InstrumentId instrument_id, Price price, Executi
   if (cross == CrossType::kNone && state.cross == CrossType::kNone) {
     return true;
   }
-  if (policy.is_market() && to_underlying(price) + kTickSize <=
-                                to_underlying(instruments_.at(instrument_id).upper_band)) {
+  const Instrument& instrument = instruments_.at(instrument_id);
+  if (policy.is_market() && to_underlying(price) + to_underlying(instrument.tick_size) <=
+                                to_underlying(instrument.upper_band)) {
     return false;
   }
   return cross == CrossType::kNone ? policy.get_time_in_force() == TimeInForce::kDay
@@ -86,8 +87,10 @@ bool ModelPhases::accepts_order(InstrumentId instrument_id, Price price, Executi
 std::int64_t ModelPhases::get_reference_price(InstrumentId instrument_id) {
   const std::int64_t lower = to_underlying(instruments_.at(instrument_id).lower_band);
   const std::int64_t upper = to_underlying(instruments_.at(instrument_id).upper_band);
-  const std::int64_t price = states_[instrument_id].last_price;
-  return lower <= price && price <= upper ? price : (lower + upper) / 2 / kTickSize * kTickSize;
+  const std::int64_t tick = to_underlying(instruments_.at(instrument_id).tick_size);
+  const std::int64_t price = states_[instrument_id].last_price / tick * tick;
+  return lower <= price && price <= upper ? price
+                                          : ((lower + tick - 1) / tick + upper / tick) / 2 * tick;
 }
 
 std::pair<std::int64_t, std::int64_t> ModelPhases::update_volatility_band(

@@ -53,6 +53,10 @@ ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restrict
     KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
       if (const Instrument* instrument = data.find_instrument(symbol)) {
         instrument_id = instrument->id;
+      } else if (type == EventType::kSymbolRestricted && !is_restricted) {
+        for (const Instrument& delisted : data.get_instruments()) {
+          instrument_id = delisted.symbol == symbol ? delisted.id : instrument_id;
+        }
       }
     }));
   }

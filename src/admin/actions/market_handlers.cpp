@@ -113,6 +113,15 @@ ApiResult<Json> set_bands(Call& call) {
   return submit_change(call, InstrumentChange::kSetBands, {});
 }
 
+ApiResult<Json> set_tick_size(Call& call) {
+  return submit_change(call, InstrumentChange::kSetTickSize,
+                       {.tick_size = call.get_value<Price>("tick_size")});
+}
+
+ApiResult<Json> delist_instrument(Call& call) {
+  return submit_change(call, InstrumentChange::kDelist, {});
+}
+
 ApiResult<Json> set_instrument_limits(Call& call) {
   InstrumentLimits limits{.symbol = call.get_value<Symbol>("symbol")};
   KeptFields kept;
@@ -133,6 +142,9 @@ ApiResult<Json> list_instruments(Call& call) {
   Json instruments = Json::array();
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
     for (const Instrument& instrument : data.get_instruments()) {
+      if (instrument.is_delisted()) {
+        continue;
+      }
       const InstrumentLimits limits = data.get_risk_settings().get_instrument_limits(instrument.id);
       Json& row = instruments.emplace_back(describe_instrument(instrument));
       row["max_order_quantity"] = limits.max_order_quantity;

@@ -121,7 +121,9 @@ ApiResult<Json> show_trading_status(Call& call) {
       result.update(describe_trading_rules(data.get_rule_table().get_rules(kNoInstrument)));
       Json& rows = result["instruments"] = Json::array();
       for (const Instrument& instrument : reference_data.get_instruments()) {
-        rows.push_back(describe_status_row(instrument, data));
+        if (!instrument.is_delisted()) {
+          rows.push_back(describe_status_row(instrument, data));
+        }
       }
     } else if (const Instrument* const instrument = reference_data.find_instrument(scope.symbol)) {
       result = describe_status_row(*instrument, data);

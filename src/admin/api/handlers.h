@@ -60,6 +60,8 @@ ApiResult<Json> import_instruments(Call& call);
 ApiResult<Json> halt_instrument(Call& call);
 ApiResult<Json> resume_instrument(Call& call);
 ApiResult<Json> set_bands(Call& call);
+ApiResult<Json> set_tick_size(Call& call);
+ApiResult<Json> delist_instrument(Call& call);
 ApiResult<Json> set_instrument_limits(Call& call);
 ApiResult<Json> list_instruments(Call& call);
 ApiResult<Json> end_day(Call& call);

@@ -19,6 +19,7 @@ const SETTING_PATHS = new Set([
   "instrument/halt", "instrument/resume", "instrument/set-bands", "day/end", "day/start",
   "account/set-balance", "account/set-mode", "account/set-position-limit", "account/set-firm",
   "instrument/set-limits", "firm/set-limit", "firm/set-warning", "firm/suspend", "firm/reinstate",
+  "instrument/set-tick", "instrument/delist",
 ]);
 
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));

@@ -18,6 +18,25 @@ function renderDayControl({day_number: dayNumber, phase}) {
 const makePhaseBadge = () =>
   marketPhase === "open" ? makeBadge("trading", "ok") : makeBadge(marketPhase ?? NO_VALUE, "muted");
 
+// The sequencer accepts these only between days.
+function makeListingButtons(symbol) {
+  const tickAction = {
+    path: "instrument/set-tick",
+    title: `Change the tick size of ${symbol}`,
+    description: "The band must contain a multiple of it.",
+    fields: [{name: "tick_size", label: "Tick size"}],
+  };
+  const delistAction = {
+    path: "instrument/delist",
+    title: `Delist ${symbol}`,
+    description: "Its trades stay on record. Adding the symbol again creates a new instrument.",
+  };
+  return [
+    makeActionButton("Tick", {...tickAction, values: {symbol}}), " ",
+    makeActionButton("Delist", {...delistAction, values: {symbol}}), " ",
+  ];
+}
+
 function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
   const bandAction = {
     path: "instrument/set-bands",
@@ -41,6 +60,7 @@ function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
       makeHaltButton(symbol, halted), " ",
       makeActionButton("Band", {...bandAction, values: {symbol}}), " ",
       makeActionButton("Limits", {...limitAction, values: {symbol}}), " ",
+      ...(marketPhase === "closed" ? makeListingButtons(symbol) : []),
       ...makeAuctionButtons(symbol, isInCall(symbol)),
     ]),
   ];

@@ -13,7 +13,9 @@ using enum ouch::TradingState;
 ouch::TradingStatus convert_status(const Instrument& instrument, const InstrumentStatus& status) {
   ouch::TradingStatus report{.symbol = instrument.symbol,
                              .auction_price = to_underlying(status.auction_price)};
-  if (instrument.is_halted || status.is_halted) {
+  if (instrument.is_delisted()) {
+    report.state = kClosed;
+  } else if (instrument.is_halted || status.is_halted) {
     report.state = kHalted;
   } else if (status.phase == TradingPhase::kClosed) {
     report.state = kClosed;
@@ -57,9 +59,16 @@ std::optional<ouch::TradingStatus> StatusBoard::update_status(InstrumentId instr
   statuses_.resize(std::max<std::size_t>(statuses_.size(), to_underlying(instrument_id) + 1));
   const ouch::TradingStatus status =
       convert_status(*instrument, data_.get_trading_data().get_status(instrument_id));
+  if (instrument->is_delisted()) {
+    statuses_[to_underlying(instrument_id)] = {};
+    const bool is_new = data_.find_instrument(status.symbol) == nullptr &&
+                        delisted_symbols_.insert(status.symbol).second;
+    return is_new ? std::optional{status} : std::nullopt;
+  }
   const ouch::TradingStatus previous =
       std::exchange(statuses_[to_underlying(instrument_id)], status);
-  const bool is_changed = status.state != previous.state || status.cross != previous.cross;
+  const bool is_changed = delisted_symbols_.erase(status.symbol) != 0 ||
+                          status.state != previous.state || status.cross != previous.cross;
   return is_changed ? std::optional{status} : std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "stream/reference_data.h"
@@ -23,6 +24,7 @@ class StatusBoard {
 
   const ReferenceData& data_;
   std::vector<ouch::TradingStatus> statuses_;  // Indexed by InstrumentId.
+  std::set<Symbol> delisted_symbols_;          // They were announced as closed.
 };
 
 }  // namespace kestrel::gateway

@@ -981,7 +981,7 @@ TEST_F(SequencerTest, NoRequestReachesAnAssertionOrBreaksALedger) {
     });
     const auto type = static_cast<EventType>(draw_value({random() % 16, 64 + random() % 5}));
     const AdminRequest request{
-        .instrument_change = InstrumentChange(random() % 4),
+        .instrument_change = InstrumentChange(random() % 6),
         .kept_fields = {draw_value({std::uint8_t{0}, std::uint8_t(random())})},
         .is_continued = random() % 8 == 0,
         .request_id = RequestId{request_id},

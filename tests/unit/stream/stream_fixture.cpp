@@ -172,7 +172,8 @@ void StreamFixture::commit_trades(AccountId account_id, std::size_t count) {
 Sequence StreamFixture::commit_instrument(std::uint16_t id, bool is_halted) {
   const Instrument instrument{.symbol = *pad_text<Symbol>(fmt::format("S{}", id)),
                               .id = InstrumentId{id},
-                              .is_halted = is_halted};
+                              .is_halted = is_halted,
+                              .upper_band = kMaxPrice};
   return commit_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
 }
 
