@@ -15,3 +15,6 @@ to fix. The full size runs once, afterwards.
 
 The second has one engine and 24 gateways. It asks whether an engine's machine can take the packet rate of the full size, which
 loopback cannot show, and whether a minimum send interval is needed for that.
+
+The third starts with 4 engines and 12 gateways for the smaller sizes, and then grows to the full size for questions 1 to 4. It also asks
+whether 999,000 accounts log in within 30 s once each gateway has CPUs of its own.
