@@ -10,10 +10,11 @@ namespace kestrel::bench {
 
 enum class Phase : std::uint8_t {
   kNone,
-  kLogin,  // Complete when every account has logged in and reported its balance.
-  kLoad,   // Complete when every request has been generated.
-  kDrain,  // Complete when every request has its outcome.
-  kAudit,  // Complete when every account has reported its final balance.
+  kLogin,     // Complete when every account has logged in and reported its balance.
+  kLoad,      // Complete when every request has been generated.
+  kDrain,     // Complete when every request has its outcome.
+  kDelivery,  // Complete when the earlier trades' executions have arrived. Follows only a drain.
+  kAudit,     // Complete when every account has reported its final balance.
   kStop,
 };
 
@@ -21,7 +22,6 @@ enum class Phase : std::uint8_t {
 struct LoadControl {
   std::atomic<Phase> phase{Phase::kLogin};
   ClockReading start_time;  // Set before Phase::kLoad.
-  bool is_drained = false;  // Set before Phase::kAudit.
   std::atomic<RunTime> end_time{kNever};
   /// Each increment of `move_count` moves every `move_stride`th session to its next gateway.
   std::atomic<std::size_t> move_stride{1};

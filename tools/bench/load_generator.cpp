@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kLoginTimeout = 60s;
 constexpr Duration kReplyTimeout = 20s;
 constexpr Duration kStartDelay = 20ms;  // Lets every thread see the start time before it arrives.
-/// A resting order's execution answers no request, so it may arrive after the last reply.
+/// A resting order's execution answers no request, so it may arrive after the last reply. In this
+/// time the checker reads its trade report, and Phase::kDelivery then waits for it.
 constexpr Duration kExecutionDelay = 300ms;
 
 Result<std::size_t> count_threads_per_process(std::span<const ThreadPlan> plans) {
@@ -74,8 +75,11 @@ void LoadGenerator::finish_load(RunTime end_time) {
 }
 
 Result<LoadResult> LoadGenerator::collect_result() {
-  state_->control.is_drained = run_phase(Phase::kDrain, kReplyTimeout);
+  const bool is_drained = run_phase(Phase::kDrain, kReplyTimeout);
   sleep_unless_interrupted(kExecutionDelay);
+  if (is_drained) {
+    run_phase(Phase::kDelivery, kReplyTimeout);
+  }
   run_phase(Phase::kAudit, kReplyTimeout);
   state_->control.phase = Phase::kStop;
   wait_until([&] { return std::ranges::all_of(processes_, &LoadProcess::has_exited); }, kNever);

@@ -183,7 +183,7 @@ void LoadThread::enter_phase(Phase phase) {
     context_.start_time = control_.start_time;
     source_->on_start(*this);
   }
-  if (phase == Phase::kAudit && control_.is_drained) {
+  if (phase == Phase::kDelivery) {
     context_.checker.on_quiescence();
   }
   if (phase == Phase::kLogin || phase == Phase::kAudit) {
@@ -209,6 +209,8 @@ bool LoadThread::is_phase_complete() const {
       return source_->get_next_time() >= control_.end_time.load();
     case Phase::kDrain:
       return count_unanswered_requests() == 0 && context_.unready_account_count == 0;
+    case Phase::kDelivery:
+      return context_.checker.poll_execution_delivery();
     default:
       return context_.unaudited_account_count == 0 && context_.unready_account_count == 0;
   }

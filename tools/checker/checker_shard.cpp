@@ -92,6 +92,15 @@ void CheckerShard::on_quiescence() {
   });
 }
 
+bool CheckerShard::poll_execution_delivery() {
+  close_batch([this] {
+    const ShardState& state = accounts_->get_state();
+    are_executions_delivered_ =
+        !state.has_stream() || !state.executions.has_undelivered_execution();
+  });
+  return are_executions_delivered_;
+}
+
 bool CheckerShard::check_log_batch() {
   const bool has_batch = has_new_log_batch();
   if (has_batch) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -55,6 +56,10 @@ class alignas(64) CheckerShard {
   /// Query each balance afterwards: `reserved` must then equal the open orders exactly, and the
   /// account must have received every execution.
   void on_quiescence();
+  /// Returns true once the client has every execution whose trade report preceded on_quiescence.
+  /// Other clients' orders cause executions that may lag the stream, so query the balances only
+  /// then.
+  [[nodiscard]] bool poll_execution_delivery();
 
   /// Appends the published log batches to the backlog. Without any, it is one atomic load.
   void note_log_batches() {
@@ -95,6 +100,7 @@ class alignas(64) CheckerShard {
   LogQueue& log_queue_;
   std::size_t queued_log_batch_count_ = 0;  // They stay in log_queue_ until they are checked.
   std::uint32_t session_count_ = 0;
+  std::atomic<bool> are_executions_delivered_ = false;
   HistoryWriter writer_;
   std::jthread thread_;
 };

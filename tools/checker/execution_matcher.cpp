@@ -35,6 +35,7 @@ ExecutionMatcher::Outcome ExecutionMatcher::add_execution(Execution& execution,
       return Outcome::kDuplicate;
     }
     unpaired_executions.insert({key, execution});
+    undelivered_count_ += execution.precedes_quiescence ? 1 : 0;
     return Outcome::kFirst;
   }
   const Execution& first = entry->execution;
@@ -48,6 +49,7 @@ ExecutionMatcher::Outcome ExecutionMatcher::add_execution(Execution& execution,
                          "match {} differs: {}; {}", execution.match_number,
                          format_execution(first), format_execution(execution));
   }
+  undelivered_count_ -= first.precedes_quiescence ? 1 : 0;
   execution = first;
   unpaired_executions.erase(key);
   return Outcome::kPaired;

@@ -19,8 +19,8 @@ struct Execution {
   Price price{};
   Liquidity liquidity{};
   bool is_from_stream = false;
-  bool precedes_quiescence = false;
-  Price reserve_price{};  // 0 unless a session's view may still count the order at it.
+  bool precedes_quiescence = false;  // Set only for the stream's.
+  Price reserve_price{};             // 0 unless a session's view may still count the order at it.
 
   [[nodiscard]] Money get_value() const { return compute_notional(price, quantity); }
 
@@ -43,6 +43,9 @@ class ExecutionMatcher {
   /// On kPaired, replaces `execution` with the other source's report.
   Outcome add_execution(Execution& execution, CheckResult& result);
 
+  /// Returns whether a client has yet to receive a trade report that preceded the quiescence.
+  [[nodiscard]] bool has_undelivered_execution() const { return undelivered_count_ > 0; }
+
   void prefetch_execution(MatchNumber match_number, Liquidity liquidity) const;
 
   /// Returns the executions that only one source has reported, by match number.
@@ -60,6 +63,7 @@ class ExecutionMatcher {
   };
 
   std::array<Engine, 256> engines_;  // Indexed by EngineId.
+  std::size_t undelivered_count_ = 0;
 };
 
 }  // namespace kestrel::history

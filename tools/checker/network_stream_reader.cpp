@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kProbeInterval = 2ms;  // Between requests for a replica's newest sequence.
 constexpr Duration kReplyTimeout = 3s;
+constexpr Duration kBacklogPollTimeout = 200us;
 
 class NetworkStreamReader final : public StreamReader {
  public:
@@ -39,7 +40,7 @@ class NetworkStreamReader final : public StreamReader {
   void start_after(Sequence sequence) override { fetcher_.skip_through(sequence); }
 
   bool poll_log(LogRouter& router, MonotonicTime now) override {
-    exchange_datagrams(now, Duration{});
+    exchange_datagrams(now, has_backlog() ? kBacklogPollTimeout : Duration{});
     fetcher_.on_poll(now);
     const Sequence previous_sequence = router.get_stream_sequence();
     for (const StreamEvent& event : events_) {
@@ -56,7 +57,7 @@ class NetworkStreamReader final : public StreamReader {
     if (has_events || !fetcher_.has_gap()) {
       progress_deadline_ = now + kReplyTimeout;
     }
-    return has_events;
+    return has_events || has_backlog();
   }
 
   bool is_fetching() const override { return fetcher_.has_gap(); }
@@ -75,6 +76,12 @@ class NetworkStreamReader final : public StreamReader {
  private:
   static tl::unexpected<Error> make_quorum_error() {
     return make_error("fewer than two sequencer replicas replied within {} s", kReplyTimeout / 1s);
+  }
+
+  /// If true, the feeder must not sleep, which would lengthen each round trip.
+  bool has_backlog() const {
+    return fetcher_.get_last_sequence() - fetcher_.get_delivered_sequence() >
+           8 * kMaxRetransmitCount;
   }
 
   bool has_quorum(MonotonicTime now) const {

@@ -42,7 +42,8 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
     : transport_{context.transport},
       handler_{std::move(handler)},
       accounts_{accounts},
-      is_service_{context.node_id.role == Role::kAccountService},
+      is_bulk_reader_{context.node_id.role == Role::kAccountService ||
+                      context.node_id.role == Role::kTool},
       is_gateway_{context.node_id.role == Role::kGateway},
       request_size_{accounts.selects_all() ? compute_request_size(context) : kMaxRetransmitCount},
       delivered_sequence_{after},
@@ -51,8 +52,8 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
       timer_{get_timeout_margin(context.node_id)},
       // At the default growth, a service's window would need 128 round trips to undo one halving.
       window_{kWindowSize * request_size_ * sizeof(StreamEvent),
-              is_service_ ? request_size_ * sizeof(StreamEvent)
-                          : CongestionWindow::kDefaultGrowthBytes},
+              is_bulk_reader_ ? request_size_ * sizeof(StreamEvent)
+                              : CongestionWindow::kDefaultGrowthBytes},
       // A gateway's orders wait for its repair, and its early retries do not indicate congestion.
       reduction_time_{is_gateway_ ? MonotonicTime::max() : MonotonicTime::min()},
       request_count_{
@@ -134,7 +135,8 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
   } else if (!header->range.is_empty()) {
     selector_.on_reply(datagram.source);
     update_replica_state(replicas_[datagram.source.replica_index], *header, now);
-    window_.on_progress(sizeof(RangeHeader) + reply_events_.size() * sizeof(StreamEvent));
+    // The window counts the requested sequences, of which a filter may select few.
+    window_.on_progress(sizeof(RangeHeader) + header->range.get_count() * sizeof(StreamEvent));
     add_events(header->range, reply_events_);
   }
   return header;
@@ -237,7 +239,7 @@ bool RangeFetcher::is_request_due(const Gap& gap, Sequence last, MonotonicTime n
     return true;
   }
   if (!is_gateway_) {
-    return !has_service_backlog();
+    return !has_bulk_backlog();
   }
   const ReplicaState& replica = replicas_[gap.replica_index];
   const bool is_working = now - replica.reply_time < timer_.get_timeout();
@@ -251,7 +253,7 @@ bool RangeFetcher::is_request_due(const Gap& gap, Sequence last, MonotonicTime n
 /// stream. Selecting the fewest requests in flight gives the faster path more of them.
 NodeId RangeFetcher::select_destination(const Gap& gap, MonotonicTime now) const {
   const NodeId replica = selector_.select_replica(gap.attempt_count);
-  if (!has_service_backlog() || replica == selector_.get_leader()) {
+  if (!has_bulk_backlog() || replica == selector_.get_leader()) {
     return replica;
   }
   const auto compute_rank = [&](NodeId backup) {

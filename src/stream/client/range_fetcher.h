@@ -103,8 +103,8 @@ class RangeFetcher {
   void update_replica_state(ReplicaState& state, const RangeHeader& header,
                             MonotonicTime now) const;
   void on_refusal(NodeId replica, const RangeHeader& header, MonotonicTime now);
-  [[nodiscard]] bool has_service_backlog() const {
-    return is_service_ && get_lag() > request_size_;
+  [[nodiscard]] bool has_bulk_backlog() const {
+    return is_bulk_reader_ && get_lag() > request_size_;
   }
   [[nodiscard]] bool has_later_reply(const Gap& gap, Sequence last) const {
     return replicas_[gap.replica_index].newest_reply > std::pair{gap.request_time, last};
@@ -118,7 +118,7 @@ class RangeFetcher {
   Transport& transport_;
   EventHandler handler_;
   AccountFilter accounts_;
-  bool is_service_;
+  bool is_bulk_reader_;  // An account service or a tool, which follows the stream by fetching.
   bool is_gateway_;
   std::uint64_t request_size_;  // In sequences.
   Sequence delivered_sequence_;

@@ -21,6 +21,27 @@ TEST_P(Scenario, AnswerIsComparedAtItsOwnSequence) {
   EXPECT_EQ(expect_findings({}).counts.balance_answer_count, 3);
 }
 
+TEST_P(Scenario, DeliveryWaitsOnlyForTradesBeforeTheQuiescence) {
+  const auto is_delivered = [&] {
+    std::ignore = get_shard().poll_execution_delivery();
+    checker_->drain_logs();
+    return get_shard().poll_execution_delivery();
+  };
+  log_in();
+  accept_order(1, {2, 1});
+  const TradeReport earlier_trade = make_trade(1, 1, 1);
+  publish_trade(earlier_trade);
+  checker_->drain_logs();
+  get_shard().on_quiescence();
+  const TradeReport later_trade = make_trade(1, 1, 1);
+  publish_trade(later_trade);
+  EXPECT_FALSE(is_delivered());
+  receive_execution(earlier_trade);
+  EXPECT_TRUE(is_delivered());
+  receive_execution(later_trade);
+  expect_findings({});
+}
+
 TEST_P(Scenario, ResultIsEncodedWithoutLoss) {
   log_in();
   accept_order(1, {1, 1});
