@@ -18,3 +18,6 @@ loopback cannot show, and whether a minimum send interval is needed for that.
 
 The third starts with 4 engines and 12 gateways for the smaller sizes, and then grows to the full size for questions 1 to 4. It also asks
 whether 999,000 accounts log in within 30 s once each gateway has CPUs of its own.
+
+The fourth has 4 engines and 12 gateways, the least that carried 6M orders/s. It asks whether every shard's check now ends after 60 s at that rate,
+and what a power loss costs with shorter client timeouts.
