@@ -21,3 +21,6 @@ whether 999,000 accounts log in within 30 s once each gateway has CPUs of its ow
 
 The fourth has 4 engines and 12 gateways, the least that carried 6M orders/s. It asks whether every shard's check now ends after 60 s at that rate,
 and what a power loss costs with shorter client timeouts.
+
+The fifth has 6 engines and 12 gateways. The engines' leaders had been at their machines' packet limit, and the load generator had ignored batch delays above 1 ms. It asks
+whether 6M orders/s pass for 60 s once that is fixed.

@@ -146,6 +146,11 @@ def test_shards_divide_a_running_cluster_that_has_traded(start_cluster):
     assert len(cluster.fetch_running_nodes()) == len(cluster.nodes)
 
 
+def test_batch_delay_may_exceed_the_timer_interval():
+    report = run_bench(*SHORT_LOAD, "--batch-delay-us", 50_000, SLOW_HEARTBEATS)
+    assert report["orders_per_send_call"] > 5
+
+
 def copy_without_data(cluster, directory):
     """Return a copy of the cluster directory as a load generator's host has it."""
     shutil.copytree(cluster.directory, directory,

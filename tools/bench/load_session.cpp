@@ -78,12 +78,12 @@ void LoadSession::on_socket_event(std::uint32_t events, MutableBytes buffer) {
   }
 }
 
-void LoadSession::run_timers(MutableBytes buffer) {
+void LoadSession::run_timers(MutableBytes buffer, bool is_flush_queued) {
   if (context_.now >= client_.get_poll_deadline()) {
     read_input(buffer);  // Otherwise this thread's own delay would count as the gateway's silence.
     client_.on_poll(context_.now);
   }
-  if (!backlogs_.empty() || client_.get_output_size() > 0) {
+  if (!is_flush_queued && (!backlogs_.empty() || client_.get_output_size() > 0)) {
     flush_output();
   }
 }

@@ -70,7 +70,8 @@ class LoadSession final : private ClientListener {
   void flush_output();
   /// Reads once into `buffer`.
   void on_socket_event(std::uint32_t events, MutableBytes buffer);
-  void run_timers(MutableBytes buffer);
+  /// Also flushes, unless `is_flush_queued`, which would cut the batch delay short.
+  void run_timers(MutableBytes buffer, bool is_flush_queued = false);
 
   [[nodiscard]] const ClientSocket& get_socket() const { return socket_.get_socket(); }
   [[nodiscard]] const ClientSession& get_client() const { return client_; }

@@ -167,7 +167,7 @@ void LoadThread::on_tick() {
   }
   for (std::size_t count = std::min(sessions_.size(), kMaxTimersPerTick); count > 0; --count) {
     timer_index_ = (timer_index_ + 1) % sessions_.size();
-    sessions_[timer_index_]->run_timers(input_buffer_);
+    sessions_[timer_index_]->run_timers(input_buffer_, is_flush_queued_[timer_index_]);
   }
   progress_.ready_move_count = context_.unready_account_count == 0 ? move_count_ : SIZE_MAX;
   if (++tick_count_ % kTicksPerPhaseCheck == 0 && progress_.completed_phase != phase_ &&
