@@ -108,6 +108,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Simulation and mutants](simulation.md)
 - [Two gates, and what a check costs](test-gates.md)
 - [The history checker](history-checker.md)
+- [A cheaper checker, on several hosts](checker-cost.md)
 - [Independent audit](audit.md)
 - [Tests and checker rules that were replaced](test-replacements.md)
 - [An independent check of the logins](login-check.md)
@@ -123,6 +124,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Running on separate machines](multi-host.md)
 - [Three hosts: congestion, catch-up and leaders](three-hosts.md)
 - [What bounds throughput across hosts](hosts-at-scale.md)
+- [Scaling on separate machines](scaling.md)
 - [Version 0.1.0 on separate machines](multi-host-results.md)
 - [Changing a running cluster, and accepting data loss](operator-commands.md)
 - [Defaults, imports and backups](operator-defaults.md)

@@ -10,17 +10,142 @@ tells a replica's peers of its crash. So it cannot answer these:
 3. Does a host's silent power loss at peak load cost no refusal and under 250 ms?
 4. At 3M orders/s, where does each machine's time go, and why are the slowest orders slow?
 
-The first cluster has 2 engines and 6 gateways, the least that shows a doubling and a power loss, and finds what
-to fix. The full size runs once, afterwards.
+Five clusters were used, 127 core-hours in all:
 
-The second has one engine and 24 gateways. It asks whether an engine's machine can take the packet rate of the full size, which
-loopback cannot show, and whether a minimum send interval is needed for that.
+| Engines, gateways | Question |
+|---|---|
+| 2, 6 | The least that shows a doubling and a power loss: what is broken? |
+| 1, 24 | Can an engine's machine take the packet rate of the full size? |
+| 4, 12, then 8, 24 | The four above, and whether 999,000 accounts log in within 30 s |
+| 4, 12 | Does every shard's check end, after a fix? What do shorter client timeouts give? |
+| 6, 12 | Do 6M orders/s pass with fewer packets at the leaders, after another fix? |
 
-The third starts with 4 engines and 12 gateways for the smaller sizes, and then grows to the full size for questions 1 to 4. It also asks
-whether 999,000 accounts log in within 30 s once each gateway has CPUs of its own.
+## Method
 
-The fourth has 4 engines and 12 gateways, the least that carried 6M orders/s. It asks whether every shard's check now ends after 60 s at that rate,
-and what a power loss costs with shorter client timeouts.
+The machines are virtual, and a userspace tunnel on their own CPUs carries their traffic. An idle round trip took 1.2 to 7.6 ms (median 1.7), and a machine sent
+120 to 490 MB/s (median 260). **Steal time was 0 to 70%, and moved between machines within a minute.** The last three clusters had about 15% spare machines, and those with the least
+steal led the engines. The figures show capacity and behavior, not the latency of a physical network. Each row is one run, and every run is listed.
 
-The fifth has 6 engines and 12 gateways. The engines' leaders had been at their machines' packet limit, and the load generator had ignored batch delays above 1 ms. It asks
-whether 6M orders/s pass for 60 s once that is fixed.
+Each gateway and engine replica has a machine of 4 cores (gateways had 2 in the first cluster, and shared machines in the second). Sequencer replicas and load shards have 8, and the account
+services share the sequencer's backups. Nodes sleep when idle, the feed is on, and the build is the quick one: ba8372c0 in the third cluster. Popularity is Zipf within each shard, so the busiest
+account has 1% of the orders with 12 shards, not 9%. There are 5,000 accounts and 75 instruments for each engine, and 40,000 and 600 in the last cluster. Until then, clients collected requests for only 1 ms (see below).
+
+```sh
+kestrel bench --init exchange --profile fleet --hosts ... --mtu 32768 --rate 1e7 --duration 70 --seed 1
+kestrel bench --config exchange --rate 6e6 --duration 60 --warmup 3 --seed 1 --threads 2 --batch-delay-us 4000 --shard 0/12
+```
+
+## Throughput
+
+Rates are in millions of orders/s, and round trips in ms, as the range over the shards. Clients, stream, pairing and engine logs were checked without a violation, unless stated.
+The best run of each size with a p99 under 2.5 s is bold.
+
+| Engines, gateways | Cluster | Offered | Carried | Seconds | p50 | p99 | Unavailable | Cause |
+|---|---|---|---|---|---|---|---|---|
+| 1, 3 | 1 | 0.75, 1.3, 1.9 | All | 10 to 12 | 8, 19, 25 | 34, 73, 165 | 0 | |
+| 1, 3 | 3 | 2.0 | 2.0 | 10 | 9 to 16 | 472 to 760 | 0 | A gateway with 29% steal |
+| 1, 3 | 3 | 2.6 | **2.6** | 10 | 7 to 8 | 89 to 116 | 0 | |
+| 1, 3 | 3 | 3.4 | 3.0 | 8 | 15 to 16 | 3,000 to 6,200 | 0 | The leader sent 205 MB/s |
+| 2, 6 | 1 | 1.5 | 1.5 | 12 | 17 to 21 | 61 to 71 | 0 | |
+| 2, 6 | 1 | 2.6 | 2.4 | 10 | 59 to 67 | 1,900 to 2,700 | 0 | A gateway with 53% steal. [An engine log was lost](checker-cost.md) |
+| 2, 6 | 3 | 3.2 | **3.2** | 10 | 8 to 9 | 22 to 26 | 0 | |
+| 2, 6 | 3 | 4.6 | 3.3 | 10 | 14 to 18 | Over 8,000 | 0.3% | A gateway with 61% steal |
+| 2, 6 | 3 | 5.2 | 3.4 | 8 | About 1,000 | Over 5,000 | 0.2% | A leader and a responder with 22% steal |
+| 4, 12 | 3 | 5.0 | 5.0 | 10 | 9 to 14 | 265 to 478 | 0 | A gateway with 46% steal |
+| 4, 12 | 3 | 7.2 | **7.0** | 10 | 15 to 27 | 210 to 1,835 | 0 | A gateway with 45% steal |
+| 4, 12 | 4 | 6.0 | 5.3 | 60 | 208 to 256 | Over 30,000 | 9% | The busiest leader's loop was full. Every role took 30 to 75% more CPU time an order than in cluster 3 |
+| 4, 12 | 4 | 10 | Collapsed | 15 | About 800 | Over 16,000 | 47% | The sequencer's leader had 57% steal |
+| 6, 12 | 5 | 6.0 | 5.8 | 60 | 23 to 47 | Over 2,900 | 1.2% | Both backups of one engine had about 30% steal |
+| 8, 24 | 3 | 3.0 | 3.0 | 30 | 11 to 27 | 89 to 170 | 0 | |
+| 8, 24 | 3 | 6.0 | 6.0 | 60 | 16 to 22 | 505 to 1,586 | 0.8% | Nearly all in 8 s in which one leader had 47 to 63% steal |
+| 8, 24 | 3 | 6.0 | 6.0 | 60 | 12 to 17 | 396 to 459 | 0.2% | All in 7 s in which another had 34 to 55% |
+| 8, 24 | 3 | 6.0 | 6.0 | 60 | 12 to 14 | 105 to 120 | 0 | Of 11 shards. The twelfth's check did not end within a minute |
+| 8, 24 | 3 | 10 | **9.4** | 20 | 34 to 45 | 747 to 2,228 | 0.008% | Scaled from 10 shards; two checks did not end. One [false alarm](#what-was-fixed) |
+
+**The doublings gave 1.2, 2.2 and 1.3**, or 1.5 on average, so 1.8 is not shown. The slowest of up to 51 machines set each figure: every gateway trades on every engine, and
+a session stops while its window at any engine is full. No shared part was near its limit at 10M orders/s:
+
+| Part | Load | Limit | Binds at, orders/s |
+|---|---|---|---|
+| The sequencer leader's link | 251 MB/s | 405 MB/s on that machine | 16M |
+| Its event loop | 34% busy | | 29M |
+| Its disk | 179 MB/s | Not measured | |
+| An account service's loop | 17% busy | | 58M |
+| The busiest engine, with 14% of the orders | 1.4M orders/s | 3.0M on a good machine | 21M |
+| An engine leader's packets | 37,000 to 46,000/s | About 50,000/s in this tunnel | Any rate: batches grow |
+| A gateway | 0.4M orders/s | At least 1.0M | 24M |
+
+## Where the time goes
+
+The full size at 3M orders/s: 24 gateways, 8 engines, 40,000 accounts and 600 instruments, on 63 machines. The 99M requests of 33 s took their 33 s, because the load is open-loop.
+At the limits above they would need 6 s.
+
+| Phase, in seconds | Half of the 12 load machines | 90% | The last | Why the last |
+|---|---|---|---|---|
+| All nodes healthy | 0.8 | 0.9 | 0.9 | |
+| Login | 0.8 | 1.0 | 1.0 | |
+| Check, after the load | 1.4 | 8.7 | 10.5 | 48% steal. The second last also waits for the pairing of 22M matches |
+
+| Round trip, in ms | Typical | Slowest 1% |
+|---|---|---|
+| The network's limit: five crossings of half an idle round trip | 4.2 | 7.3, if one round trip is at its p99 |
+| Measured, at the median shard | 12.1 | 96 |
+| In the client, before its `send` | 0.5 | 2.4 |
+| In the gateway, before it forwards the order | 0.1 | 1.2 |
+| From the gateway to the engine and back; histogram bounds | 6 | 98 |
+
+Shares of each machine's CPU time, in percent, as the mean and range of a role. Sending is our threads' kernel time and the tunnel; disk is the disk threads and I/O wait.
+Waiting is idle time: a node waits only for input. They sum to 94 to 99, because the kernel samples them.
+
+| Role | Machines | Computing | Sending: kernel | Sending: tunnel | Disk | Waiting | Steal | MB/s sent |
+|---|---|---|---|---|---|---|---|---|
+| Gateway | 24 | 4 (4-5) | 5 (4-6) | 25 (18-28) | 0 | 51 (20-60) | 10 (2-53) | 17 |
+| Engine leader | 8 | 6 (6-7) | 5 (5-6) | 39 (33-46) | 1 | 30 (25-37) | 12 (0-19) | 28 |
+| Responding backup | 8 | 7 (6-8) | 6 (5-7) | 21 (18-24) | 1 | 58 (50-65) | 7 (1-16) | 28 |
+| Other backup, which serves the checkers | 8 | 13 (11-15) | 5 (4-6) | 15 (12-19) | 1 | 56 (50-63) | 10 (2-17) | 17 |
+| Sequencer leader | 1 | 2 | 4 | 11 | 2 | 77 | 2 | 82 |
+| Its backups, with the account services | 2 | 2, 3 | 4, 4 | 11, 9 | 3, 2 | 42, 78 | 37, 0 | 8, 35 |
+| Load and checker | 12 | 6 (5-7) | 15 (11-17) | 14 (8-16) | 0 | 46 (27-60) | 18 (2-48) | 12 |
+
+**The typical order** is slower on a slower machine: a gateway's median follows its steal, from 10 ms at 2% to 37 ms at 53% (correlation 0.96).
+
+**The slowest orders queued in front of an engine's leader.** Every gateway's p99 was alike, 80 to 115 ms. From a gateway to a leader, p99 was at most 16 ms at four engines, and 49 to 393 ms
+at the others, with clocks that differ by about 10 ms. Each leader received 47,000 to 50,000 packets a second at both 3M and 6M orders/s, which kept its tunnel near two cores, so any steal made a queue. One
+leader was also silent for 150 ms and was replaced. I first suspected accounts at their limits, but under 0.1% of the orders were held.
+
+| Attempt | Result |
+|---|---|
+| A minimum send interval of 1 and 2 ms, with 24 gateways and 1 engine | The leader's packets fell from 52,000 to 23,000 and 15,000 a second. On that quiet machine p99 stayed at 16 ms, so it was not kept. It is untested on a busy one |
+| Client batches of 4 ms, with 12 gateways | 18,000 packets a second. Starved backups then set the tail |
+
+## Power loss
+
+Each machine was first cut off, so that nothing told its peers, and restarted after 4 s. Times are in ms. No run had a violation.
+
+| Machine of | 2 engines, 0.75M/s | 8 engines, 3M/s | 4 engines, 3M/s |
+|---|---|---|---|
+| An engine's leader: longest round trip | 303 | 2,616 | 1,020, and 1,543 during the catch-up |
+| A gateway: outage of its accounts | Not recorded | 437 to 506 | 288 to 549, with a client timeout of 150 |
+| The sequencer's leader: longest round trip | 153 | 162 | 167, and **13,122 `stream_gap` rejects** |
+
+Eight of the nine faults cost no refusal. **Only two, both of the sequencer, stayed under 250 ms.** A group elects in 150 ms and a few round trips, and with 8 engines about 230 ms of orders were late. But its only
+remaining backup had 50 to 60% steal, so the backlog lasted 5 s. The rejects also came while the only backup had 50% steal; I did not find which repair was late. A gateway's clients need their `silence_timeout`,
+300 ms by default, and then a login that fences every engine.
+
+## 999,000 accounts
+
+They logged in on 4,008 sessions in 12.6 s; half of the shards were done after 9.2 s. [The limit on logins in flight](failover-storms.md#logins-of-many-accounts) was in place. The load
+of 3M orders/s that followed had 0.2% `stream_gap` rejects and a p99 of 1.2 to 3.0 s. Early shards traded while the others logged in, and 648 connections timed out.
+
+## What was fixed
+
+| Finding | Fix |
+|---|---|
+| At 10M orders/s one shard reported two undelivered executions of one order, and the same amount missing from `reserved`. They were of the last 0.3 s before it closed its sessions, while round trips took seconds | The bench had waited a fixed 300 ms. It now waits until the executions of earlier trades have arrived. The timing fits a false alarm, but the run has no history to prove it |
+| A checker that fell behind fetched 1.2M sequences a second, less than the stream's rate. Its window stayed at the minimum, because it grew by the filtered bytes, and it slept in each round trip | It fetches as an account service does. In the last two clusters every check ended within 25 s |
+| The load thread's 1 ms tick flushed every session, whatever `--batch-delay-us` was | It skips those with a flush pending |
+
+## What stands in the way
+
+A replica that is slow but alive keeps its role. Both runs at 6M orders/s with refusals had a leader that received half of its CPU time for seconds, beside a backup with at most 16% steal,
+and one slow engine pauses sessions for all engines. A leader should hand over when its input is late and a backup's is not. That is not built.
