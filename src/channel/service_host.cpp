@@ -58,10 +58,19 @@ Result<> ServiceHost::apply_command(Command command, EntryTime time) {
   if (get_command_type(command.tag) != CommandType::kConfirmation) {
     host_.position = replica_.get_history_position();
   }
-  if (output_ && get_command_type(command.tag) == CommandType::kMessages) {
-    commit_timer_.add_item(time.wall, command.body.size());
+  if (!output_ || get_command_type(command.tag) != CommandType::kMessages) {
+    return ServiceMachine::apply_command(command, time);
   }
-  return ServiceMachine::apply_command(command, time);
+  commit_timer_.add_item(time.wall, command.body.size());
+  KESTREL_RETURN_IF_ERROR(ServiceMachine::apply_command(command, time));
+  if (read_clock_ && replica_.has_unapplied_entries()) {
+    update_commit_time(read_clock_());
+    host_.channels.drain_dirty_channels([this](Channel& channel) {
+      channel.state.outbound.stamp_messages(commit_time_);
+      return false;
+    });
+  }
+  return {};
 }
 
 void ServiceHost::on_history_started(HistoryId id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "channel/group_input.h"
@@ -24,6 +25,10 @@ class ServiceHost final : public Node, private ServiceMachine {
   MonotonicTime get_next_deadline(MonotonicTime now) const override;
   void on_stop() override { replica_.on_stop(); }
 
+  /// In a backlog, the responder then reads `read_clock` after each command for its commit time.
+  /// Otherwise the commands of one poll all get the time of the flush.
+  void set_clock(std::function<ClockReading()> read_clock) { read_clock_ = std::move(read_clock); }
+
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
   [[nodiscard]] Replica& get_replica() { return replica_; }
 
@@ -45,6 +50,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   std::optional<GroupOutput> output_;
   EntryTime entry_time_;  // Of the newest applied command.
   WallTime commit_time_;
+  std::function<ClockReading()> read_clock_;
   StageTimer commit_timer_;
 };
 

@@ -68,6 +68,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   std::unique_ptr<record::RecordService> record_service;
   if constexpr (std::is_same_v<NodeType, EngineNode>) {
     add_delivery_route(runtime, *node);
+    node->set_clock([clock = LoopClock{}]() mutable { return clock.read(); });
     history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
     if (node->get_replica().check_directory()) {
       auto service = record::RecordService::start(runtime, **disk, node->get_replica());

@@ -291,6 +291,23 @@ TEST_P(ChannelScenarioTest, TimestampsOfTwoGatewaysFollowTheLogAcrossAResponderC
   EXPECT_LT(first.entry_times[0], second.entry_times[0]);
 }
 
+TEST_P(ChannelScenarioTest, CommandInABacklogHasTheTimeAtWhichItWasApplied) {
+  TestClient& first = start_cluster();
+  TestClient& second = connect_client(make_gateway_node(GatewayId{4}));
+  TestReplica& responder = *network_.replicas.at(network_.find_responder(kEngine));
+  std::map<std::uint64_t, WallTime> applied_times;  // By the number of applied requests.
+  responder.host->set_clock([&] {
+    const std::uint64_t count = responder.service.request_count;
+    applied_times[count] = network_.now.wall - 10us + count * 1us;  // Before the flush.
+    return ClockReading{network_.now.monotonic, applied_times[count]};
+  });
+  first.channel->send_message(AcquireRequest{});
+  second.channel->send_message(AcquireRequest{});
+  ASSERT_TRUE(wait_for_replies(first, 1, 1s) && wait_for_replies(second, 1, 1s));
+  EXPECT_EQ(first.commit_times[0], applied_times[1]);
+  EXPECT_GT(second.commit_times[0], first.commit_times[0]);
+}
+
 /// A gateway that alone lacked the group would close its sessions.
 TEST_P(ChannelScenarioTest, GroupThatCommitsNothingIsUnavailableToIdleClientsToo) {
   network_.config.replication.durability = Durability::kFsync;
