@@ -52,10 +52,49 @@ Page faults, inter-processor interrupts and checkpoints were never among the 15 
 
 **Kernel workers reach the spinning CPUs although these are far from the disk's interrupt.** The pinned nodes share one session, so one
 autogroup's weight is divided among 20 CPUs, which then look nearly idle to the load balancer. A session for each spinning node, with its loop
-and its autogroup at nice -20, removed that cause. It is **not released** (commit d57095f): the bench's feed subscriber then lost datagrams, probably because the
-nodes' background threads outweigh the load process. The next step is to give the subscriber a weight of its own, and to measure again.
+and its autogroup at nice -20, removed that cause. The bench's feed subscriber then lost datagrams, so it was released only
+with a high weight for that thread too.
 
 Smaller steps in a backlog were not resolved here either, and are not released (commit e921a33). Their best run had p50 3.8 and p99 38.
+
+## A second round, with the time budget
+
+[The budget](time-budget.md) names each slow order's cause in every run, so a change is judged by the cause that it should remove. Cells are
+percent of all orders over 20 µs, in runs of 8 s with the feed. The first host withheld 0.02 to 0.16 CPUs, and the minimal path had a p99
+of 16.6 there.
+
+| Change | Preemption | Tick backlog | Bursts | Accept p99 | Decision |
+|---|---|---|---|---|---|
+| None | 0.26, 0.17 | 1.29, 0.94 | 0.53, 0.53 | 46, 53 | |
+| **Highest weight for spinning threads** | Under 0.04 | 1.33, 1.13, 1.22 | 1.04, 0.72, 0.65 | 62, 37, 34 | Kept. The rows below have it |
+| No feed | 0 | 1.26 | 0.71 | 42 | The feed no longer shows in the tail |
+| Smaller steps at gateways, leaders and responders | 0 | 1.12, 1.36, 1.24 | 1.50, 1.34, 0.79 | 62, 54, 43 | Dropped: each step's sends cost a burst more than it gains |
+| The same, with 11 gateways | 0 | 1.18 | 0.20 | 42 | |
+| The same, with 5 engines | 0.02 | 0.70 | 0.21 | 74 | The responder drains the backlog |
+| `SCHED_FIFO` | 3.0, 1.9 | 1.68, 0.74 | 1.00, 0.45 | 125, 82 | Dropped: the kernel takes 5% of each CPU for its other threads, in long slices |
+| Idle-priority spinners, so that no background vCPU halts | 0 | 0.95, 1.29 | 0.50, 0.36 | 38, 43 | Dropped. The guess was that waking vCPUs displace spinning ones; the lone stalls stayed |
+
+A temporary build also tagged each stall with the work in it. Checkpoints, timers and the feed's writes were each under 0.02. Stalls of one node
+without an event in the guest were 0.5 to 2.9 in all. They were spread over idle and busy steps like the time itself, so they are the host's.
+
+The second host withheld 0.2 to 2.0 CPUs, which decided p99, but not these two causes:
+
+| Change | Tick backlog | Bursts | Decision |
+|---|---|---|---|
+| None; cheaper polling and ring writes than above | 0.84, 1.04, 1.13 | 0.41, 0.67, 0.41 | |
+| **A commit time for each command of a backlog** | 0.76, 0.71, 0.89 | 0.55, 0.34, 0.50 | Kept |
+| That, and smaller steps at gateways only | 0.74, 0.84, 0.80 | 0.56, 0.43, 0.53 | Dropped; no gain is resolved |
+| 8 gateways and 5 engines | 0.64 | 0.27 | |
+| That, and the commit times | 0.48, 0.45 | 0.25, 0.20 | |
+
+**The commit times make no order faster.** The responder gave all commands of a poll the time at which it had applied the last, which
+overstated the accept latency of the earlier ones. It now reads the clock after each, while more are waiting.
+
+A tick lasted 52 µs at the median on that host, and its ends on the nodes' CPUs were 15 µs apart. The generator then sends 150 overdue orders
+within a few µs. The slow ones among them took 22, 25 and 30 µs at the quartiles, with 11 before the leader and 13 after it.
+
+**Letting either backup answer was not built.** It would hide the responder's lone stalls, a third of all, or 0.15 to 0.3 on a quiet host. But both
+backups would need a CPU each, and the two further CPUs gain 0.5 as a fifth engine.
 
 ## Not measured
 
