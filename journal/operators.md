@@ -41,3 +41,23 @@ Sequences still show how busy the whole exchange is, as the public feed does.
 
 A firm's officer could have ended the venue's kill by killing and reinstating. The kill records whether only the firm has imposed it.
 A genesis has no field for that of an account, so after a new generation it counts as the venue's.
+
+## Secrets
+
+Nodes sent each other `admin_token` in plain HTTP, so changing it broke the audit mirror, backups and drains until the last restart. A changed
+`cluster_key` left `cluster restart` waiting for 300 s with a gateway out of service.
+
+| Option | Against |
+|---|---|
+| A fourth secret for the nodes | Every existing `secrets.toml` would need an edit on each host |
+| Apply new secrets by `reload` | Keys are read on several threads, and by the order path's packet codec |
+| Take the next step by itself | A repeated command would retire a value that is in use |
+| **Derive the node token from `cluster_key`; three named steps, each applied by a rolling restart** | Three restarts |
+
+A receiver caches a key for each sender and salt, so only a sender's first packet tries a second `cluster_key`. `password_key` also told one
+cluster from another, in packets, geneses and backups; its first value stays as `identity_key` for that.
+
+## TLS
+
+One port with optional TLS would have shown `/metrics` to firms, and nodes would have needed certificates for each other. So an admin node has a second port.
+The FIX adapter wraps its transport and encrypts into memory, so its commit still precedes all output.

@@ -45,7 +45,8 @@ Result<> run_admin_node(NodeRuntime& runtime) {
   ApiServer api{cluster, audit, context.node_id};
   api.add_routes(runtime.get_http_router());
   audit.add_routes(runtime.get_http_router());
-  runtime.get_http_router().add_route("GET", "/", {.handler = serve_console, .is_public = true});
+  runtime.get_http_router().add_route(
+      "GET", "/", {.handler = serve_console, .is_public = true, .is_external = true});
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
     audit.start_threads();
     resolver.start_thread();

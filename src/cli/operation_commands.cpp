@@ -5,6 +5,7 @@
 #include "cluster/node_actions.h"
 #include "config/deployment_file.h"
 #include "config/password_key_record.h"
+#include "config/secrets.h"
 #include "config/validation.h"
 
 namespace kestrel {
@@ -15,6 +16,7 @@ struct Options {
   std::string name;
   std::string host_entry;
   std::vector<std::string> node_names;
+  RotationStep step{};
   int timeout_seconds = 300;
   bool is_undo = false;
   bool is_check_only = false;
@@ -71,6 +73,24 @@ Result<> run_move(const LocalCluster& cluster, const Options& options) {
   return save_layout(deployment);
 }
 
+Result<> run_rotate_secret(const LocalCluster& cluster, const Options& options) {
+  Deployment deployment = cluster.get_deployment();
+  KESTREL_RETURN_IF_ERROR(check_password_key(deployment));
+  KESTREL_RETURN_IF_ERROR(rotate_secret(deployment, options.name, options.step));
+  KESTREL_RETURN_IF_ERROR(check_secrets_are_applied(cluster.get_deployment()));
+  KESTREL_RETURN_IF_ERROR(record_password_key(cluster.get_deployment()));
+  KESTREL_RETURN_IF_ERROR(write_secrets(deployment));
+  fmt::print(
+      "Wrote {}. Copy it to every host, and run `kestrel cluster restart` on each in turn.\n",
+      deployment.secrets_path.native());
+  if (options.name == "password_key" && options.step == RotationStep::kActivate) {
+    fmt::print(
+        "Then run `login reset-password` and `operator reset-token` for each: `retire` ends the "
+        "old passwords and tokens.\n");
+  }
+  return {};
+}
+
 Result<> run_drain(const LocalCluster& cluster, const Options& options) {
   const Deployment& deployment = cluster.get_deployment();
   return resolve_node_name(deployment, options.name).and_then([&](NodeId node_id) {
@@ -83,6 +103,7 @@ Result<> run_restart(const LocalCluster& cluster, const Options& options) {
   auto node_ids = select_nodes(cluster, options.node_names);
   KESTREL_RETURN_IF_ERROR(node_ids);
   KESTREL_RETURN_IF_ERROR(check_password_key(cluster.get_deployment()));
+  KESTREL_RETURN_IF_ERROR(check_cluster_key(cluster.get_deployment()));
   const Duration timeout = options.timeout_seconds * 1s;
   if (!options.is_check_only) {
     record_applied_config(cluster);
@@ -131,6 +152,21 @@ void add_operation_commands(CLI::App& parent) {
                  "Move an account service or admin node also if no copy of its data stays");
 
   add_control_command(parent, "reload", "Apply changed addresses to this host's nodes", run_reload);
+
+  auto* rotate =
+      add_command("rotate-secret", "Take one step of replacing a secret", run_rotate_secret);
+  rotate->add_option("SECRET", options->name, "A key of secrets.toml")
+      ->required()
+      ->check(CLI::IsMember({"cluster_key", "password_key", "admin_token"}));
+  const std::map<std::string, RotationStep> steps{{"add", RotationStep::kAdd},
+                                                  {"activate", RotationStep::kActivate},
+                                                  {"retire", RotationStep::kRetire}};
+  rotate
+      ->add_option_function<std::string>(
+          "STEP", [options, steps](const std::string& name) { options->step = steps.at(name); },
+          "add, then activate, then retire")
+      ->required()
+      ->check(CLI::IsMember(steps));
 
   auto* drain = add_command("drain", "Move a gateway's clients to other gateways", run_drain);
   drain->add_option("GATEWAY", options->name, "Such as gateway-3, on any host")->required();

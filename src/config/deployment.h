@@ -49,6 +49,7 @@ struct NodeConfig {
   std::uint16_t udp_port = 0;
   std::uint16_t client_port = 0;  // TCP; gateways only.
   std::uint16_t http_port = 0;
+  std::uint16_t tls_port = 0;   // HTTPS, for only the API and the console; admin nodes only.
   std::uint16_t feed_port = 0;  // UDP and TCP; engines only. See get_feed_ports.
   std::optional<int> cpu;       // Of the event loop thread.
   /// Of a gateway's thread for TCP writes, for which orders then do not wait. It is off because
@@ -57,6 +58,13 @@ struct NodeConfig {
   IdleMode idle_mode = IdleMode::kSleep;
   std::filesystem::path data_directory;  // The node creates it if it stores anything.
   std::filesystem::path marker_path;     // On tmpfs; replicas and account services only.
+};
+
+/// Values that a rotation has nodes accept, but not use.
+struct AlternateSecrets {
+  std::optional<SecretKey> cluster_key;
+  std::optional<SecretKey> password_key;
+  std::string admin_token;
 };
 
 /// The contents of cluster.toml and its secrets file. Paths are absolute after loading.
@@ -82,6 +90,11 @@ struct Deployment {
   std::uint8_t max_rule_version = UINT8_MAX;
   SecretKey cluster_key{};  // Authenticates datagrams.
   std::string admin_token;
+  AlternateSecrets next_secrets;
+  AlternateSecrets previous_secrets;
+  std::optional<SecretKey> identity_key;  // The first `password_key`, once that has been rotated.
+  std::filesystem::path tls_certificate_path;  // For each `tls_port`.
+  std::filesystem::path tls_key_path;
   std::filesystem::path config_path;
   std::filesystem::path genesis_path;
   std::filesystem::path secrets_path;
@@ -95,6 +108,10 @@ struct Deployment {
   [[nodiscard]] std::size_t count_nodes(Role role) const;
   /// Returns kFsync if all hosts are one machine, whose power loss affects every replica at once.
   [[nodiscard]] Durability get_default_durability() const;
+  /// Tells this cluster from another, in packets, geneses and backups. It protects nothing.
+  [[nodiscard]] SecretKey get_identity_key() const {
+    return identity_key.value_or(cluster.password_key);
+  }
   [[nodiscard]] std::filesystem::path get_directory() const { return config_path.parent_path(); }
 };
 

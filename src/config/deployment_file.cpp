@@ -1,5 +1,6 @@
 #include "config/deployment_file.h"
 
+#include "config/secrets.h"
 #include "config/settings.h"
 #include "config/toml_settings.h"
 #include "config/validation.h"
@@ -17,6 +18,11 @@ void visit_paths(Deployment& deployment, const std::function<void(fs::path&)>& v
   visit(deployment.genesis_path);
   visit(deployment.secrets_path);
   visit(deployment.record.archive_directory);
+  for (fs::path* path : {&deployment.tls_certificate_path, &deployment.tls_key_path}) {
+    if (!path->empty()) {
+      visit(*path);
+    }
+  }
   for (NodeConfig& node : deployment.nodes) {
     visit(node.data_directory);
     if (!node.marker_path.empty()) {
@@ -70,10 +76,14 @@ Result<> read_secrets(Deployment& deployment) {
   KESTREL_RETURN_IF_ERROR(read_settings(file->table, bind_secret_settings(deployment),
                                         {"cluster_key", "password_key", "admin_token"}));
   constexpr std::size_t kMinTokenLength = 16;
-  if (deployment.admin_token.size() < kMinTokenLength) {
+  const auto is_short = [](const std::string& token) { return token.size() < kMinTokenLength; };
+  if (deployment.admin_token.empty() ||
+      std::ranges::any_of(list_admin_tokens(deployment), is_short)) {
     return make_error("{}: admin_token must have at least {} characters", path.string(),
                       kMinTokenLength);
   }
+  const std::vector<SecretKey> password_keys = list_password_keys(deployment);
+  deployment.cluster.alternate_password_keys.assign(password_keys.begin() + 1, password_keys.end());
   return {};
 }
 
@@ -104,6 +114,9 @@ std::string format_config(Deployment& deployment) {
     Settings settings = bind_node_settings(node);
     if (node.id.role != Role::kGateway) {
       std::erase_if(settings, [](const Setting& setting) { return setting.key == "client_port"; });
+    }
+    if (node.tls_port == 0) {
+      std::erase_if(settings, [](const Setting& setting) { return setting.key == "tls_port"; });
     }
     if (node.feed_port == 0) {
       std::erase_if(settings, [](const Setting& setting) { return setting.key == "feed_port"; });
@@ -146,22 +159,26 @@ Result<Deployment> load_deployment(const fs::path& path) {
   return deployment;
 }
 
-Result<SecretKey> load_password_key(const fs::path& secrets_path) {
+Result<SecretKey> load_identity_key(const fs::path& secrets_path) {
   const auto file = load_versioned_table(secrets_path, kSecretsVersion);
   KESTREL_RETURN_IF_ERROR(file);
   Deployment deployment;
   KESTREL_RETURN_IF_ERROR(
       read_settings(file->table, bind_secret_settings(deployment), {"password_key"}));
-  return deployment.cluster.password_key;
+  return deployment.get_identity_key();
+}
+
+Result<> write_secrets(Deployment deployment) {
+  const auto secrets =
+      format_version_line(kSecretsVersion) + format_settings(bind_secret_settings(deployment));
+  return replace_whole_file(deployment.get_directory() / deployment.secrets_path, secrets,
+                            kPrivateFileMode);
 }
 
 Result<> write_deployment(Deployment deployment) {
   fill_derived_values(deployment);
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
-  const auto secrets =
-      format_version_line(kSecretsVersion) + format_settings(bind_secret_settings(deployment));
-  KESTREL_RETURN_IF_ERROR(replace_whole_file(deployment.get_directory() / deployment.secrets_path,
-                                             secrets, kPrivateFileMode));
+  KESTREL_RETURN_IF_ERROR(write_secrets(deployment));
   return write_config(std::move(deployment));
 }
 

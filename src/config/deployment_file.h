@@ -11,7 +11,9 @@ inline constexpr const char* kConfigFileName = "cluster.toml";
 [[nodiscard]] Result<Deployment> load_unresolved_layout(const std::filesystem::path& path);
 
 /// Reads one key of a secrets file, whatever its permissions.
-[[nodiscard]] Result<SecretKey> load_password_key(const std::filesystem::path& secrets_path);
+[[nodiscard]] Result<SecretKey> load_identity_key(const std::filesystem::path& secrets_path);
+
+[[nodiscard]] Result<> write_secrets(Deployment deployment);
 
 /// Validates `deployment`, then writes its secrets file and its config file, with the paths as they
 /// are.

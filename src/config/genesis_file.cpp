@@ -353,14 +353,14 @@ Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis
   return replace_whole_file(path, contents + body, kPrivateFileMode);
 }
 
-std::uint64_t compute_genesis_id(const Genesis& genesis, const SecretKey& password_key) {
-  return compute_hash(to_bytes(password_key), compute_content_hash(genesis, 0));
+std::uint64_t compute_genesis_id(const Genesis& genesis, const SecretKey& identity_key) {
+  return compute_hash(to_bytes(identity_key), compute_content_hash(genesis, 0));
 }
 
-bool is_foreign_genesis(const Genesis& genesis, const SecretKey& password_key) {
+bool is_foreign_genesis(const Genesis& genesis, const SecretKey& identity_key) {
   return select_format_version(genesis) > kUncountedFormatVersion &&
          genesis.id != compute_content_hash(genesis, 0) &&
-         genesis.id != compute_genesis_id(genesis, password_key);
+         genesis.id != compute_genesis_id(genesis, identity_key);
 }
 
 std::uint64_t compute_fingerprint(const Genesis& genesis, std::size_t engine_count) {

@@ -26,14 +26,14 @@ namespace kestrel {
 /// Replaces the file atomically and durably, with mode 0600. A hash replaces an `id` of 0.
 [[nodiscard]] Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis);
 
-/// Returns the id for a derived `genesis`. It covers the cluster's `password_key`, without which
+/// Returns the id for a derived `genesis`. It covers the cluster's `identity_key`, without which
 /// the genesis's password hashes are useless.
 [[nodiscard]] std::uint64_t compute_genesis_id(const Genesis& genesis,
-                                               const SecretKey& password_key);
+                                               const SecretKey& identity_key);
 
-/// Returns whether the id of `genesis` covers another key than `password_key`. The id of generation
+/// Returns whether the id of `genesis` covers another key than `identity_key`. The id of generation
 /// 0, or of a file of 0.2.0 or earlier, covers none.
-[[nodiscard]] bool is_foreign_genesis(const Genesis& genesis, const SecretKey& password_key);
+[[nodiscard]] bool is_foreign_genesis(const Genesis& genesis, const SecretKey& identity_key);
 
 /// Hashes what all nodes must agree on: the generation, `engine_count`, the instrument map, and the
 /// accounts and logins. Nodes with different fingerprints refuse each other.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "config/secrets.h"
 #include "config/whole_file.h"
 #include "core/password.h"
 
@@ -13,37 +14,37 @@ std::filesystem::path get_record_path(const Deployment& deployment) {
 }
 
 /// No login has an empty username, so this is no login's password hash.
-std::string format_fingerprint(const Deployment& deployment) {
-  const PasswordHash hash = hash_password(deployment.cluster.password_key, {}, {});
+std::string format_fingerprint(const SecretKey& password_key) {
+  const PasswordHash hash = hash_password(password_key, {}, {});
   return fmt::format("{:02x}\n", fmt::join(hash, ""));
 }
 
 }  // namespace
 
 Result<> check_password_key(const Deployment& deployment) {
-  if (!is_password_key_recorded(deployment)) {
+  if (std::error_code error; !std::filesystem::exists(get_record_path(deployment), error)) {
     return {};
   }
   const auto fingerprint = read_whole_file(get_record_path(deployment));
   KESTREL_RETURN_IF_ERROR(fingerprint);
-  if (*fingerprint != format_fingerprint(deployment)) {
+  if (std::ranges::count(list_password_keys(deployment), *fingerprint, format_fingerprint) == 0) {
     return make_error(
         "password_key in {} is not the key of the stored passwords, so no login would work. "
-        "Restore "
-        "it; or, to replace it, delete {} on each host and reset every login's password",
+        "Restore it, and use `cluster rotate-secret`; or delete {} on each host and reset every "
+        "password and token",
         deployment.secrets_path.native(), get_record_path(deployment).native());
   }
   return {};
 }
 
 bool is_password_key_recorded(const Deployment& deployment) {
-  std::error_code error;
-  return std::filesystem::exists(get_record_path(deployment), error);
+  return read_whole_file(get_record_path(deployment)).value_or("") ==
+         format_fingerprint(deployment.cluster.password_key);
 }
 
 Result<> record_password_key(const Deployment& deployment) {
-  return replace_whole_file(get_record_path(deployment), format_fingerprint(deployment),
-                            kPublicFileMode);
+  return replace_whole_file(get_record_path(deployment),
+                            format_fingerprint(deployment.cluster.password_key), kPublicFileMode);
 }
 
 }  // namespace kestrel

@@ -103,6 +103,19 @@ Setting bind_setting(std::string_view key, SecretKey& variable) {
           }};
 }
 
+Setting bind_setting(std::string_view key, std::optional<SecretKey>& variable) {
+  return {key,
+          [key, &variable] {
+            return variable ? bind_setting(key, *variable).get_value() : SettingValue{};
+          },
+          [key, &variable](const SettingValue& value) {
+            variable.reset();
+            return value == SettingValue{std::string{}}
+                       ? Result<>{}
+                       : bind_setting(key, variable.emplace()).set_value(value);
+          }};
+}
+
 Setting bind_setting(std::string_view key, Duration& variable, Duration min) {
   return {key, [&variable] { return SettingValue{format_config_duration(variable)}; },
           [&variable, min](const SettingValue& value) {

@@ -39,6 +39,8 @@ using Settings = std::vector<Setting>;
 [[nodiscard]] Setting bind_setting(std::string_view key, std::string& variable);
 [[nodiscard]] Setting bind_setting(std::string_view key, std::filesystem::path& variable);
 [[nodiscard]] Setting bind_setting(std::string_view key, SecretKey& variable);
+/// An empty string unsets `variable`.
+[[nodiscard]] Setting bind_setting(std::string_view key, std::optional<SecretKey>& variable);
 [[nodiscard]] Setting bind_setting(std::string_view key, Duration& variable, Duration min = 1us);
 [[nodiscard]] Setting bind_cpu(std::string_view key, std::optional<int>& variable);
 [[nodiscard]] Setting bind_cpus(std::string_view key, std::vector<int>& variable);

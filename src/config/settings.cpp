@@ -67,6 +67,8 @@ Settings bind_cluster_settings(Deployment& deployment) {
   return {
       bind_setting("genesis_path", deployment.genesis_path),
       bind_setting("secrets_path", deployment.secrets_path),
+      bind_setting("tls_certificate_path", deployment.tls_certificate_path),
+      bind_setting("tls_key_path", deployment.tls_key_path),
       bind_enum("transport", deployment.transport, {"udp", "shm"}),
       bind_setting("mtu", deployment.cluster.mtu, 1'280, 65'535),
       bind_setting("multicast_group", deployment.multicast_group),
@@ -139,6 +141,13 @@ Settings bind_secret_settings(Deployment& deployment) {
       bind_setting("cluster_key", deployment.cluster_key),
       bind_setting("password_key", deployment.cluster.password_key),
       bind_setting("admin_token", deployment.admin_token),
+      bind_setting("identity_key", deployment.identity_key),
+      bind_setting("next.cluster_key", deployment.next_secrets.cluster_key),
+      bind_setting("next.password_key", deployment.next_secrets.password_key),
+      bind_setting("next.admin_token", deployment.next_secrets.admin_token),
+      bind_setting("previous.cluster_key", deployment.previous_secrets.cluster_key),
+      bind_setting("previous.password_key", deployment.previous_secrets.password_key),
+      bind_setting("previous.admin_token", deployment.previous_secrets.admin_token),
   };
 }
 
@@ -153,6 +162,7 @@ Settings bind_node_settings(NodeConfig& node) {
       bind_setting("udp_port", node.udp_port, 1, UINT16_MAX),
       bind_setting("client_port", node.client_port, 0, UINT16_MAX),
       bind_setting("http_port", node.http_port, 1, UINT16_MAX),
+      bind_setting("tls_port", node.tls_port, 0, UINT16_MAX),
       bind_setting("feed_port", node.feed_port, 0, UINT16_MAX),
       bind_cpu("cpu", node.cpu),
       bind_cpu("egress_cpu", node.egress_cpu),

@@ -69,6 +69,13 @@ Result<> validate_node(const Deployment& deployment, const NodeConfig& node) {
   if (deployment.find_host(node.host) == nullptr) {
     return make_error("node {} names the undefined host \"{}\"", name, node.host);
   }
+  if (node.tls_port != 0 && node.id.role != Role::kAdmin) {
+    return make_error("node {}: only an admin node can have a tls_port", name);
+  }
+  if (node.tls_port != 0 &&
+      (deployment.tls_certificate_path.empty() || deployment.tls_key_path.empty())) {
+    return make_error("node {}: tls_port requires tls_certificate_path and tls_key_path", name);
+  }
   if ((node.id.role == Role::kGateway) != (node.client_port != 0)) {
     return make_error("node {}: every gateway, and no other role, must have a client_port", name);
   }
@@ -91,6 +98,9 @@ std::vector<std::string> list_exclusive_resources(const NodeConfig& node) {
                                      fmt::format("TCP port {}", node.http_port)};
   if (node.client_port != 0) {
     resources.push_back(fmt::format("TCP port {}", node.client_port));
+  }
+  if (node.tls_port != 0) {
+    resources.push_back(fmt::format("TCP port {}", node.tls_port));
   }
   if (node.feed_port != 0) {
     resources.push_back(fmt::format("UDP port {}", node.feed_port));

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "core/node.h"
 #include "core/time.h"
@@ -82,6 +83,7 @@ struct ClusterConfig {
   std::size_t account_service_count = 2;
   std::size_t mtu = 32'768;  // At least 1,280.
   SecretKey password_key{};
+  std::vector<SecretKey> alternate_password_keys;  // Accepted during a rotation.
   ReplicationConfig replication;
   ChannelConfig channel;
   StreamConfig stream;

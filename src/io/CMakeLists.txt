@@ -1,2 +1,2 @@
 kestrel_add_library(io kestrel_config kestrel_storage nlohmann_json::nlohmann_json
-                    PkgConfig::httplib PkgConfig::prometheus PkgConfig::xxhash ${IPSEC_MB_LIBRARY})
+                    OpenSSL::SSL PkgConfig::httplib PkgConfig::prometheus PkgConfig::xxhash ${IPSEC_MB_LIBRARY})

@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 
+#include "config/secrets.h"
 #include "core/file_descriptor.h"
 
 namespace kestrel {
@@ -57,6 +58,11 @@ AttemptResult send_request(const std::string& url, const HttpRequest& request,
     message.set_header("Content-Type", request.content_type);
   }
   httplib::Result result = client.send(message);
+  if (result.error() == httplib::Error::SSLServerVerification) {
+    return {make_error("its certificate is not trusted, or is for another host; SSL_CERT_FILE "
+                       "selects the trusted authorities"),
+            false};
+  }
   if (!result) {
     return {make_error("no response ({} error)", httplib::to_string(result.error())),
             result.error() != httplib::Error::Connection &&
@@ -234,9 +240,11 @@ Result<FailoverResult> send_with_failover(std::span<const std::string> urls,
 }
 
 Result<std::string> send_node_request(const Deployment& deployment, const NodeConfig& node,
-                                      const HttpRequest& request, Duration timeout) {
+                                      const HttpRequest& request, Duration timeout,
+                                      const std::string& token) {
   auto body = extract_body(
-      send_request(format_node_url(deployment, node), request, deployment.admin_token, timeout)
+      send_request(format_node_url(deployment, node), request,
+                   token.empty() ? list_node_tokens(deployment).front() : token, timeout)
           .response);
   if (!body) {
     return make_error("{} {} of {} failed: {}", request.method, request.target,

@@ -39,10 +39,11 @@ struct FailoverResult {
                                                         const FailoverPolicy& policy);
 
 /// Makes one attempt at the HTTP port of `node`, and returns the body of a 200 response. `timeout`
-/// applies to the connection and to each read and write.
+/// applies to the connection and to each read and write. `token` defaults to the node token.
 [[nodiscard]] Result<std::string> send_node_request(const Deployment& deployment,
                                                     const NodeConfig& node,
-                                                    const HttpRequest& request, Duration timeout);
+                                                    const HttpRequest& request, Duration timeout,
+                                                    const std::string& token = {});
 
 /// Returns the body of GET /status. Sends no token, because another program may have the port.
 [[nodiscard]] Result<std::string> fetch_status_text(const std::string& url, Duration timeout);

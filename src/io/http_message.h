@@ -31,6 +31,7 @@ inline constexpr const char* kTimeoutHeader = "Kestrel-Timeout-Ms";
 struct ReceivedRequest : HttpRequest {
   std::string remote_address;
   std::string token;  // From "Authorization: Bearer <token>".
+  bool is_encrypted = false;
   MonotonicTime receive_time;
   Duration client_timeout = Duration::max();  // From kTimeoutHeader.
   /// Returns whether the client has closed its connection. Valid during the handler's call.

@@ -27,6 +27,7 @@ struct HttpRoute {
   std::function<void(const ReceivedRequest&)> on_unauthorized;
   /// If set, replaces HttpRouter::tokens. It runs on the I/O thread.
   std::function<bool(std::string_view token)> accepts_token;
+  bool is_external = false;  // The TLS port serves it too.
 };
 
 /// What an HttpServer serves. It must not change once the server has started.

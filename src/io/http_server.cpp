@@ -14,6 +14,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -23,6 +24,7 @@
 
 #include "io/login_throttle.h"
 #include "io/socket.h"
+#include "io/tls_context.h"
 
 namespace kestrel {
 namespace {
@@ -73,9 +75,30 @@ HttpResponse make_login_refusal(bool is_throttled) {
   return response;
 }
 
+/// An AsyncStream that has TLS or not.
+struct OptionalTlsStream {
+  using executor_type = boost::beast::tcp_stream::executor_type;
+
+  executor_type get_executor() noexcept { return tcp_stream.get_executor(); }
+
+  void async_read_some(const auto& buffers, auto&& handler) {
+    tls ? tls->async_read_some(buffers, std::forward<decltype(handler)>(handler))
+        : tcp_stream.async_read_some(buffers, std::forward<decltype(handler)>(handler));
+  }
+  void async_write_some(const auto& buffers, auto&& handler) {
+    tls ? tls->async_write_some(buffers, std::forward<decltype(handler)>(handler))
+        : tcp_stream.async_write_some(buffers, std::forward<decltype(handler)>(handler));
+  }
+
+  boost::beast::tcp_stream& tcp_stream;
+  std::optional<asio::ssl::stream<boost::beast::tcp_stream&>> tls;
+};
+
 class Connection {
  public:
-  Connection(ServerState& server, tcp::socket socket, asio::ip::address_v4 address)
+  /// `tls_context` is null for plain HTTP.
+  Connection(ServerState& server, tcp::socket socket, asio::ip::address_v4 address,
+             TlsContext* tls_context)
       : server_{server},
         stream_{std::move(socket)},
         address_{std::move(address)},
@@ -83,6 +106,13 @@ class Connection {
         position_{list_->insert(list_->end(), this)} {
     parser_.header_limit(HttpServer::kMaxHeaderBytes);
     parser_.body_limit(UINT64_MAX);  // Until the route is known.
+    if (tls_context != nullptr) {
+      request_.is_encrypted = true;
+      error_code error;
+      std::ignore = stream_.socket().set_option(tcp::no_delay{true},
+                                                error);  // Each record is a write of its own.
+      message_stream_.tls.emplace(stream_, tls_context->create_session().release());
+    }
   }
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -91,6 +121,9 @@ class Connection {
   /// Throws if the connection fails.
   awaitable<void> serve_request() {
     stream_.expires_after(kTransferTimeout);
+    if (message_stream_.tls) {
+      co_await message_stream_.tls->async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    }
     co_await write_response(co_await process_request());
     // To close with unread input would reset the connection, and so discard the response.
     stream_.socket().shutdown(tcp::socket::shutdown_send);
@@ -112,7 +145,7 @@ class Connection {
  private:
   awaitable<HttpResponse> process_request() {
     error_code error;
-    co_await http::async_read_header(stream_, buffer_, parser_,
+    co_await http::async_read_header(message_stream_, buffer_, parser_,
                                      asio::redirect_error(use_awaitable, error));
     if (error) {
       co_return describe_read_error(error);
@@ -122,7 +155,8 @@ class Connection {
     request_.target = header.target();
     request_.remote_address = address_.to_string();
     const auto entry = server_.router.routes.find({request_.method, request_.get_path()});
-    if (entry == server_.router.routes.end()) {
+    if (entry == server_.router.routes.end() ||
+        (request_.is_encrypted && !entry->second.is_external)) {
       co_return make_error_response(404, "no route has this method and path");
     }
     route_ = &entry->second;
@@ -177,11 +211,11 @@ class Connection {
     parser_.body_limit(route_->max_body_bytes);  // Applies to a chunked body.
     if (boost::beast::iequals(header[http::field::expect], "100-continue")) {
       const http::response<http::string_body> interim{http::status::continue_, header.version()};
-      co_await http::async_write(stream_, interim, use_awaitable);
+      co_await http::async_write(message_stream_, interim, use_awaitable);
     }
     buffer_.reserve(buffer_.max_size());  // Beast reads only as much at once as is allocated.
     error_code error;
-    co_await http::async_read(stream_, buffer_, parser_,
+    co_await http::async_read(message_stream_, buffer_, parser_,
                               asio::redirect_error(use_awaitable, error));
     if (error) {
       co_return describe_read_error(error);
@@ -261,7 +295,7 @@ class Connection {
       message.body() = std::move(response.body);
     }
     stream_.expires_after(server_.is_stopping ? kLingerTimeout : kTransferTimeout);
-    co_await http::async_write(stream_, message, use_awaitable);
+    co_await http::async_write(message_stream_, message, use_awaitable);
   }
 
   /// A connection that has left its list stays out.
@@ -279,6 +313,7 @@ class Connection {
 
   ServerState& server_;
   boost::beast::tcp_stream stream_;
+  OptionalTlsStream message_stream_{stream_};
   asio::ip::address_v4 address_;
   std::list<Connection*>* list_;
   std::list<Connection*>::iterator position_;
@@ -298,16 +333,19 @@ awaitable<void> serve_connection(std::unique_ptr<Connection> connection) {
 
 class HttpServer::Listener {
  public:
-  Listener(const HttpRouter& router, const FileDescriptor& socket)
-      : port_{get_local_address(socket).get_port()},
-        state_{router},
-        acceptor_{context_, tcp::v4(), ::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)} {
+  /// `tls_socket` is open only with a `tls_context`.
+  Listener(const HttpRouter& router, const FileDescriptor& socket, const FileDescriptor& tls_socket,
+           TlsContext* tls_context)
+      : port_{get_local_address(socket).get_port()}, state_{router} {
     for (const auto& [key, route] : router.routes) {
       if (route.pool != nullptr) {
         state_.pools.try_emplace(route.pool, route.pool->thread_count);
       }
     }
-    asio::co_spawn(context_, accept_connections(), asio::detached);
+    start_acceptor(socket, nullptr);
+    if (tls_context != nullptr) {
+      start_acceptor(tls_socket, tls_context);
+    }
     thread_ = std::jthread{[this] { context_.run(); }};
   }
   Listener(const Listener&) = delete;
@@ -317,7 +355,9 @@ class HttpServer::Listener {
   ~Listener() {
     asio::post(context_, [this] {
       state_.is_stopping = true;
-      acceptor_.close();
+      for (tcp::acceptor& acceptor : acceptors_) {
+        acceptor.close();
+      }
       close_oldest(state_.anonymous_connections, 0);
       close_oldest(state_.authorized_connections, 0);
     });
@@ -332,21 +372,27 @@ class HttpServer::Listener {
     }
   }
 
-  awaitable<void> accept_connections() {
-    while (acceptor_.is_open()) {
+  void start_acceptor(const FileDescriptor& socket, TlsContext* tls_context) {
+    tcp::acceptor& acceptor =
+        acceptors_.emplace_back(context_, tcp::v4(), ::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+    asio::co_spawn(context_, accept_connections(acceptor, tls_context), asio::detached);
+  }
+
+  awaitable<void> accept_connections(tcp::acceptor& acceptor, TlsContext* tls_context) {
+    while (acceptor.is_open()) {
       error_code error;
       tcp::endpoint peer;
       tcp::socket socket =
-          co_await acceptor_.async_accept(peer, asio::redirect_error(use_awaitable, error));
-      if (!acceptor_.is_open()) {
+          co_await acceptor.async_accept(peer, asio::redirect_error(use_awaitable, error));
+      if (!acceptor.is_open()) {
         break;
       }
       if (error) {
         co_await sleep_for(kRetryInterval);  // The process may be out of descriptors.
         continue;
       }
-      auto connection =
-          std::make_unique<Connection>(state_, std::move(socket), peer.address().to_v4());
+      auto connection = std::make_unique<Connection>(state_, std::move(socket),
+                                                     peer.address().to_v4(), tls_context);
       asio::co_spawn(context_, serve_connection(std::move(connection)), asio::detached);
       close_oldest(state_.anonymous_connections, state_.router.max_anonymous_count);
     }
@@ -355,7 +401,7 @@ class HttpServer::Listener {
   std::uint16_t port_;
   asio::io_context context_{1};
   ServerState state_;
-  tcp::acceptor acceptor_;
+  std::list<tcp::acceptor> acceptors_;
   std::jthread thread_;
 };
 
@@ -368,8 +414,22 @@ Result<> HttpServer::start(const std::string& address, std::uint16_t port) {
   if (!socket) {
     return make_error("cannot serve HTTP: {}", socket.error().message);
   }
-  listener_ = std::make_unique<Listener>(router_, *socket);
+  const auto tls_socket = tls_context_
+                              ? parse_socket_address(address, tls_port_).and_then(open_tcp_listener)
+                              : FileDescriptor{};
+  if (!tls_socket) {
+    return make_error("cannot serve HTTPS: {}", tls_socket.error().message);
+  }
+  listener_ = std::make_unique<Listener>(router_, *socket, *tls_socket, tls_context_.get());
   return {};
+}
+
+Result<> HttpServer::add_tls_port(std::uint16_t port, const std::filesystem::path& certificate_path,
+                                  const std::filesystem::path& key_path) {
+  tls_port_ = port;
+  return TlsContext::open(certificate_path, key_path).map([this](TlsContext context) {
+    tls_context_ = std::make_unique<TlsContext>(std::move(context));
+  });
 }
 
 void HttpServer::stop() { listener_.reset(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -8,6 +9,8 @@
 #include "io/http_router.h"
 
 namespace kestrel {
+
+class TlsContext;
 
 /// Serves one request on each connection, from one I/O thread and the routes' worker pools. A
 /// request's token and size are checked before its body is read.
@@ -23,6 +26,10 @@ class HttpServer {
 
   /// The threads inherit the CPU affinity and signal mask of the calling thread.
   [[nodiscard]] Result<> start(const std::string& address, std::uint16_t port);
+  /// Has `start` also listen on `port`, with TLS, for the routes with HttpRoute::is_external.
+  [[nodiscard]] Result<> add_tls_port(std::uint16_t port,
+                                      const std::filesystem::path& certificate_path,
+                                      const std::filesystem::path& key_path);
   /// Waits for running handlers.
   void stop();
 
@@ -33,6 +40,8 @@ class HttpServer {
   class Listener;  // Keeps Beast's headers out of this one.
 
   HttpRouter router_;
+  std::uint16_t tls_port_ = 0;
+  std::unique_ptr<TlsContext> tls_context_;
   std::unique_ptr<Listener> listener_;
 };
 

@@ -160,6 +160,7 @@ void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Me
     return make_json_response(health.is_healthy ? 200 : 503,
                               {{"healthy", health.is_healthy}, {"state", health.state}});
   });
+  router.routes.at({"GET", "/health"}).is_external = true;  // A command probes it.
   add_route("/status", [labels, &metrics](const ReceivedRequest&) {
     return make_json_response(200, make_status(labels, metrics));
   });

@@ -32,7 +32,8 @@ class NodeRuntime {
   /// Handlers run on HTTP threads, and reach the node through EventLoop::execute_task.
   [[nodiscard]] HttpRouter& get_http_router() { return http_server_.get_router(); }
 
-  /// Adds POST `path`, which needs the admin token and runs `task` on the event loop's thread.
+  /// Adds POST `path`, which needs the admin or the node token and runs `task` on the event loop's
+  /// thread.
   void add_task_route(const std::string& path, std::function<void()> task);
 
   /// Listens on the node's client port.

@@ -52,8 +52,9 @@ std::array<std::pair<const char*, std::string>, 7> list_values(SharedSettings se
 
 SharedSettings make_shared_settings(const Deployment& deployment, std::uint64_t fingerprint) {
   const ClusterConfig& config = deployment.cluster;
+  const SecretKey identity_key = deployment.get_identity_key();
   const std::uint64_t hash =
-      XXH3_64bits_withSeed(config.password_key.data(), config.password_key.size(), fingerprint);
+      XXH3_64bits_withSeed(identity_key.data(), identity_key.size(), fingerprint);
   const std::size_t modes =
       to_underlying(config.replication.durability) | to_underlying(deployment.transport) << 1 |
       to_underlying(config.stream.fanout) << 2 | config.account_service_count << 4;
@@ -162,15 +163,19 @@ bool PacketDecoder::verify_tag(Bytes packet, const PacketTrailer& trailer,
   if (const auto key = keys_.find(input); key != keys_.end()) [[likely]] {
     return is_valid_under(key->second);
   }
-  Gmac gmac = derive_key(identity_.cluster_key, input);
-  if (!is_valid_under(gmac)) {
-    return false;
-  }
-  if (keys_.size() == kMaxCachedKeyCount) {
-    keys_.clear();
-  }
-  keys_.emplace(input, std::move(gmac));
-  return true;
+  const auto try_cluster_key = [&](const SecretKey& cluster_key) {
+    Gmac gmac = derive_key(cluster_key, input);
+    if (!is_valid_under(gmac)) {
+      return false;
+    }
+    if (keys_.size() == kMaxCachedKeyCount) {
+      keys_.clear();
+    }
+    keys_.emplace(input, std::move(gmac));
+    return true;
+  };
+  return try_cluster_key(identity_.cluster_key) ||
+         std::ranges::any_of(identity_.alternate_keys, try_cluster_key);
 }
 
 bool PacketDecoder::check_compatibility(const PacketTrailer& trailer) {

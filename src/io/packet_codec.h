@@ -87,6 +87,7 @@ struct PacketIdentity {
   SocketAddress address;  // At which the node receives.
   SharedSettings settings;
   std::shared_ptr<VersionState> versions = std::make_shared<VersionState>();
+  std::vector<SecretKey> alternate_keys;  // A peer may use these during a rotation.
 };
 
 class PacketEncoder {

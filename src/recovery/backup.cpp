@@ -47,18 +47,6 @@ BackupSummary make_summary(const SurvivingState& state,
   return summary;
 }
 
-/// Such a replica would look like one that is still waiting for an election.
-Result<> check_admin_tokens(const LocalCluster& cluster) {
-  for (const NodeStatus& status : cluster.fetch_statuses()) {
-    if (is_replicated(status.node_id.role) && status.is_healthy &&
-        has_other_admin_token(cluster.get_deployment(), status.node_id)) {
-      return make_error("{} runs with another admin_token; run `cluster restart` first",
-                        format_node_name(status.node_id));
-    }
-  }
-  return {};
-}
-
 Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& directory) {
   const Deployment& deployment = cluster.get_deployment();
   const auto genesis = load_genesis(deployment);
@@ -71,7 +59,7 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   copy_regular_file(deployment.secrets_path, directory / kSecretsName);
   copy_regular_file(deployment.genesis_path, directory / kGenesisName);
   copy_credentials(deployment.get_directory(), directory);
-  KESTREL_RETURN_IF_ERROR(check_admin_tokens(cluster));
+  KESTREL_RETURN_IF_ERROR(check_cluster_key(deployment));
   const auto leaderless_engines = wait_for_trade_delivery(cluster, *genesis);
   KESTREL_RETURN_IF_ERROR(leaderless_engines);
   const auto copy = copy_sequencer_replica(cluster, *genesis, directory / kBackupSequencerName);
@@ -165,10 +153,10 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   KESTREL_RETURN_IF_ERROR(read_original_config(backup_directory).and_then([&](const auto& text) {
     return replace_whole_file(directory / kConfigFileName, text, kPublicFileMode);
   }));
-  const auto password_key = load_password_key(backup_directory / kSecretsName);
-  KESTREL_RETURN_IF_ERROR(password_key);
+  const auto identity_key = load_identity_key(backup_directory / kSecretsName);
+  KESTREL_RETURN_IF_ERROR(identity_key);
   const auto cluster = load_layout(directory).and_then([&](Deployment layout) {
-    layout.cluster.password_key = *password_key;
+    layout.identity_key = *identity_key;
     return LocalCluster::open(std::move(layout), options);
   });
   KESTREL_RETURN_IF_ERROR(cluster);

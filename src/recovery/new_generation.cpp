@@ -79,7 +79,7 @@ Result<> check_is_successor(const fs::path& genesis_path, const Genesis& next_ge
 /// The id of a genesis of 0.2.0 or earlier names no cluster. Its password hashes depend on
 /// `password_key`, so one that this host's genesis also has shows that the keys are equal.
 Result<> check_legacy_genesis(const Deployment& deployment, const Genesis& next_genesis) {
-  if (next_genesis.id == compute_genesis_id(next_genesis, deployment.cluster.password_key)) {
+  if (next_genesis.id == compute_genesis_id(next_genesis, deployment.get_identity_key())) {
     return {};
   }
   // An interrupted installation has archived both the old genesis and its successor.
@@ -281,9 +281,9 @@ Result<std::optional<Genesis>> load_earlier_genesis(const LocalCluster& cluster,
   if (!genesis || genesis->generation >= generation) {
     return std::nullopt;
   }
-  const auto password_key = load_password_key(backup_directory / kSecretsName);
-  KESTREL_RETURN_IF_ERROR(password_key);
-  if (*password_key != config.password_key) {
+  const auto identity_key = load_identity_key(backup_directory / kSecretsName);
+  KESTREL_RETURN_IF_ERROR(identity_key);
+  if (*identity_key != cluster.get_deployment().get_identity_key()) {
     return make_error("{} belongs to another cluster: its password_key differs",
                       backup_directory.string());
   }
@@ -347,7 +347,7 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
   }
   KESTREL_RETURN_IF_ERROR(
       skip_generations(state->next_genesis, std::max(sources.min_generation, next_generation)));
-  state->next_genesis.id = compute_genesis_id(state->next_genesis, deployment.cluster.password_key);
+  state->next_genesis.id = compute_genesis_id(state->next_genesis, deployment.get_identity_key());
   return state;
 }
 
@@ -386,7 +386,7 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
 Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis) {
   const fs::path& genesis_path = cluster.get_deployment().genesis_path;
   const unsigned generation = next_genesis.generation;
-  if (is_foreign_genesis(next_genesis, cluster.get_deployment().cluster.password_key)) {
+  if (is_foreign_genesis(next_genesis, cluster.get_deployment().get_identity_key())) {
     return make_error(
         "the genesis of generation {} belongs to another cluster: it was not made with the "
         "password_key in {}",

@@ -295,5 +295,5 @@ def test_restart_applies_a_new_admin_token(start_exchange, gateway_count):
     cluster.run_command("restart")
     for node in cluster.nodes.values():
         assert node.send_request("GET", "/stalls", token=old_token)[0] in (401, 429)
-    cluster.run_command("reload")  # Sends the new token to every node.
+        assert node.send_request("GET", "/stalls")[0] == 200
     assert open_session(cluster).restated_orders == {order_id: 10}

@@ -279,9 +279,7 @@ def test_move_repairs_the_audit_copy_that_stays(init_exchange, watch_directory):
     assert path.read_bytes().startswith(intact_bytes)
 
 
-def test_backup_names_a_replica_with_another_admin_token(start_exchange, tmp_path):
+def test_backup_does_not_depend_on_the_admin_token_of_the_nodes(start_exchange, tmp_path):
     cluster = start_exchange()
     cluster.rotate_admin_token("admin-0")
-    assert "another admin_token" in expect_failure("backup", cluster.directory, tmp_path / "backup")
-    cluster.run_command("restart")
     cluster.run_command("backup", tmp_path / "backup")

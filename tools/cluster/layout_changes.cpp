@@ -36,7 +36,7 @@ Result<> add_node(Deployment& deployment, Role role, const std::string& host_ent
   KESTREL_RETURN_IF_ERROR(host);
   std::uint16_t port = deployment.multicast_port;
   for (const NodeConfig& node : deployment.nodes) {
-    port = std::max({port, node.udp_port, node.client_port, node.http_port});
+    port = std::max({port, node.udp_port, node.client_port, node.http_port, node.tls_port});
   }
   if (port > UINT16_MAX - kPortCount) {
     return make_error("the node needs {} ports above {}", kPortCount, port);
@@ -45,6 +45,7 @@ Result<> add_node(Deployment& deployment, Role role, const std::string& host_ent
   node.client_port = role == Role::kGateway ? ++port : 0;
   node.udp_port = ++port;
   node.http_port = ++port;
+  node.tls_port = role == Role::kAdmin && !deployment.tls_key_path.empty() ? ++port : 0;
   deployment.nodes.push_back(node);
   return {};
 }

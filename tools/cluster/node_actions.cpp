@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
 
 #include "admin/audit/audit_mirror.h"
 #include "cluster/storage_routes.h"
+#include "config/secrets.h"
 #include "io/http_client.h"
 #include "stream/account_shards.h"
 
@@ -122,8 +124,8 @@ Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, No
     return {};
   }
   // This query first copies the other nodes' audit files.
-  const auto body =
-      send_node_request(deployment, peer, {"GET", "/api/v1/audit/list?limit=0"}, kRequestTimeout);
+  const auto body = send_node_request(deployment, peer, {"GET", "/api/v1/audit/list?limit=0"},
+                                      kRequestTimeout, deployment.admin_token);
   KESTREL_RETURN_IF_ERROR(body);
   const auto names =
       nlohmann::json::parse(*body).at("unreachable_nodes").get<std::set<std::string>>();
@@ -204,14 +206,56 @@ Result<> reload_node(const LocalCluster& cluster, const NodeConfig& node) {
                         : stop_named_nodes(cluster, {&node.id, 1}, false);
 }
 
+/// Returns the answer of each running node to GET kSecretsFingerprintPath.
+std::map<std::string, HttpResponse> fetch_secrets_fingerprints(const Deployment& deployment) {
+  const std::string token = list_node_tokens(deployment).front();
+  const auto fetch_response = [&](const NodeConfig& node) -> std::optional<HttpResponse> {
+    if (!fetch_status(deployment, node.id).pid) {
+      return std::nullopt;
+    }
+    const std::string url = format_node_url(deployment, node);
+    const auto result = send_with_failover({&url, 1}, 0, {"GET", kSecretsFingerprintPath}, token,
+                                           {.timeout = kRequestTimeout});
+    return result ? std::optional{result->response} : std::nullopt;
+  };
+  std::map<std::string, std::future<std::optional<HttpResponse>>> futures;
+  for (const NodeConfig& node : deployment.nodes) {
+    futures[format_node_name(node.id)] = std::async(std::launch::async, fetch_response, node);
+  }
+  std::map<std::string, HttpResponse> responses;
+  for (auto& [name, future] : futures) {
+    if (auto response = future.get()) {
+      responses[name] = std::move(*response);
+    }
+  }
+  return responses;
+}
+
 }  // namespace
 
-bool has_other_admin_token(const Deployment& deployment, NodeId node_id) {
-  const std::string url = format_node_url(deployment, *deployment.find_node(node_id));
-  // Every role has this route, which needs the token and changes nothing.
-  const auto result = send_with_failover({&url, 1}, 0, {"GET", "/stalls"}, deployment.admin_token,
-                                         {.timeout = kRequestTimeout});
-  return result && (result->response.status == 401 || result->response.status == 429);
+Result<> check_cluster_key(const Deployment& deployment) {
+  for (const auto& [name, response] : fetch_secrets_fingerprints(deployment)) {
+    if (response.status == 401 || response.status == 429) {
+      return make_error(
+          "{} does not accept the cluster_key in {}; restore that file, and use `cluster "
+          "rotate-secret`",
+          name, deployment.secrets_path.native());
+    }
+  }
+  return {};
+}
+
+Result<> check_secrets_are_applied(const Deployment& deployment) {
+  const std::string fingerprint = compute_secrets_fingerprint(deployment);
+  for (const auto& [name, response] : fetch_secrets_fingerprints(deployment)) {
+    if (response.body != fingerprint) {
+      return make_error(
+          "{} runs with other secrets than {}; copy that file to its host, and run `cluster "
+          "restart` there",
+          name, deployment.secrets_path.native());
+    }
+  }
+  return {};
 }
 
 Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name) {
@@ -331,8 +375,7 @@ Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration time
   const Deployment& deployment = cluster.get_deployment();
   const NodeStatus status = fetch_status(deployment, node_id);
   KESTREL_RETURN_IF_ERROR(check_is_controlled(cluster, status));
-  const bool can_drain = node_id.role == Role::kGateway && status.is_healthy &&
-                         !has_other_admin_token(deployment, node_id);
+  const bool can_drain = node_id.role == Role::kGateway && status.is_healthy;
   KESTREL_RETURN_IF_ERROR(wait_for_redundancy(deployment, node_id, timeout));
   if (can_drain) {
     KESTREL_RETURN_IF_ERROR(deployment.count_nodes(Role::kGateway) > 1

@@ -10,8 +10,10 @@ namespace kestrel {
 
 [[nodiscard]] Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name);
 
-/// A node keeps the admin token with which it started.
-[[nodiscard]] bool has_other_admin_token(const Deployment& deployment, NodeId node_id);
+/// Fails if a running node does not accept the `cluster_key` of `deployment`.
+[[nodiscard]] Result<> check_cluster_key(const Deployment& deployment);
+/// Fails if a running node has started with other secrets than those of `deployment`.
+[[nodiscard]] Result<> check_secrets_are_applied(const Deployment& deployment);
 
 /// Returns the nodes called `names`, or this host's if there is no name.
 [[nodiscard]] Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster,
@@ -44,7 +46,7 @@ namespace kestrel {
     const LocalCluster& cluster, std::span<const NodeId> node_ids, Duration timeout);
 
 /// Waits for redundancy, drains a gateway, restarts the local node and waits for its health.
-/// `timeout` applies to each wait. A gateway that runs with another admin token is not drained.
+/// `timeout` applies to each wait.
 [[nodiscard]] Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration timeout);
 
 /// Applies a changed config on this host: stops the nodes that have moved away or have another data

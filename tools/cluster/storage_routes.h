@@ -6,7 +6,7 @@
 #include "replication/replica.h"
 
 // The HTTP routes through which the cluster commands ask a running node about its storage, and
-// their clients. The routes need the admin token.
+// their clients. The routes need the node token.
 
 namespace kestrel {
 

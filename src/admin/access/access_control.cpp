@@ -1,12 +1,13 @@
 #include "admin/access/access_control.h"
 
 #include "admin/access/operator_token.h"
+#include "config/secrets.h"
 
 namespace kestrel::admin {
 namespace {
 
 bool is_admin_token(const Deployment& deployment, std::string_view token) {
-  return contains_token({&deployment.admin_token, 1}, token);
+  return contains_token(list_admin_tokens(deployment), token);
 }
 
 std::optional<Caller> find_caller(const ReferenceData& data, const TokenHash& token_hash) {
@@ -68,7 +69,9 @@ ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
 }  // namespace
 
 bool is_issued_token(const Deployment& deployment, std::string_view token) {
-  return is_admin_token(deployment, token) || has_valid_mac(deployment.cluster.password_key, token);
+  return is_admin_token(deployment, token) ||
+         std::ranges::any_of(list_password_keys(deployment),
+                             [&](const SecretKey& key) { return has_valid_mac(key, token); });
 }
 
 ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRequest& request,

@@ -2,6 +2,7 @@
 
 #include "admin/access/access_control.h"
 #include "admin/access/operator_token.h"
+#include "io/http_client.h"
 
 namespace kestrel::admin {
 namespace {
@@ -62,10 +63,25 @@ ApiResult<Json> list_operators(Call& call) {
   return Json{{"operators", std::move(rows)}};
 }
 
+/// A caller that uses TLS gets no address at which it would send its token without.
+Json list_admin_urls(Call& call) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  Json urls = Json::array();
+  for (const NodeConfig& node : deployment->nodes) {
+    if (call.is_encrypted() && node.tls_port != 0) {
+      urls.push_back(fmt::format("https://{}:{}", deployment->get_address(node), node.tls_port));
+    } else if (!call.is_encrypted() && node.id.role == Role::kAdmin) {
+      urls.push_back(format_node_url(*deployment, node));
+    }
+  }
+  return urls;
+}
+
 ApiResult<Json> show_caller(Call& call) {
   const Caller& caller = call.get_caller();
   Json result = describe_operator(caller);
   result["firm"] = caller.has_firm() ? Json(caller.get_firm_text()) : Json();
+  result["admin_urls"] = list_admin_urls(call);
   Json& commands = result["commands"] = Json::array();
   for (const EndpointGroup& group : get_endpoint_groups()) {
     for (const Endpoint& endpoint : group.endpoints) {

@@ -181,7 +181,7 @@ void ApiServer::add_routes(HttpRouter& router) {
   for (const EndpointGroup& group : get_endpoint_groups()) {
     for (const Endpoint& endpoint : group.endpoints) {
       router.add_route("OPTIONS", endpoint.get_path(),
-                       {.handler = serve_preflight, .is_public = true});
+                       {.handler = serve_preflight, .is_public = true, .is_external = true});
       router.add_route(endpoint.kind == EndpointKind::kQuery ? "GET" : "POST", endpoint.get_path(),
                        make_route(endpoint));
     }
@@ -197,7 +197,8 @@ HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
       .on_unauthorized =
           std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint)),
       .accepts_token =
-          std::bind_front(is_issued_token, std::cref(cluster_.get_initial_deployment()))};
+          std::bind_front(is_issued_token, std::cref(cluster_.get_initial_deployment())),
+      .is_external = true};
   if (!is_query) {
     route.pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool;
     route.max_body_bytes =

@@ -43,6 +43,7 @@ class Call : public Arguments {
   [[nodiscard]] ClusterAccess& get_cluster() const { return cluster_; }
   [[nodiscard]] AuditMirror& get_audit() const { return audit_; }
 
+  [[nodiscard]] bool is_encrypted() const { return request_.is_encrypted; }
   /// Returns whether the client has closed its connection.
   [[nodiscard]] bool is_abandoned() const { return request_.is_abandoned(); }
   /// Returns the time since the request arrived, including its retries.

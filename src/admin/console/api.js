@@ -187,8 +187,8 @@ async function sendAction(path, values, signal, onRetry) {
 }
 
 async function fetchNodes() {
-  const {nodes} = await fetchQuery("node/list", {metrics: true});
-  const urls = nodes.filter((node) => node.role === "admin").map((node) => node.url);
-  adminUrls = [...new Set([...adminUrls, ...urls])];
+  const [{nodes}, caller] = await Promise.all(
+    [fetchQuery("node/list", {metrics: true}), fetchQuery("operator/show")]);
+  adminUrls = [...new Set([...adminUrls, ...caller.admin_urls])];
   return nodes;
 }

@@ -11,6 +11,7 @@
 #include "io/json_logging.h"
 #include "io/node_routes.h"
 #include "io/tcp_server.h"
+#include "io/tls_transport.h"
 
 namespace kestrel::fix {
 namespace {
@@ -24,6 +25,8 @@ struct Options {
   std::string address = "127.0.0.1";
   std::uint16_t port = 9878;
   std::uint16_t http_port = 0;
+  std::string tls_certificate_path;
+  std::string tls_key_path;
   std::string name = "fix";
   std::string currency = "USD";
   bool reports_security_status = false;
@@ -79,8 +82,12 @@ class SystemRuntime final : public Runtime {
 
 std::atomic<bool> is_stop_requested{false};
 
-Result<> serve_clients(AdapterContext& context, TcpServer& server) {
-  Adapter adapter{context, server};
+Result<> serve_clients(AdapterContext& context, TcpServer& server, TlsTransport* tls) {
+  Adapter adapter{context, tls == nullptr ? static_cast<ConnectionTransport&>(server) : *tls};
+  ConnectionHandler& handler = tls == nullptr ? static_cast<ConnectionHandler&>(adapter) : *tls;
+  if (tls != nullptr) {
+    tls->set_handler(adapter);
+  }
   LoopClock clock;
   context.metrics.set_state("ready", true);
   spdlog::info("listening on {}", format_socket_address(server.get_address()));
@@ -92,7 +99,7 @@ Result<> serve_clients(AdapterContext& context, TcpServer& server) {
     const Duration timeout = adapter.has_pending_work() ? 0ms : Adapter::kTimerInterval;
     ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
     adapter.start_round();
-    server.deliver_events(adapter, clock);
+    server.deliver_events(handler, clock);
     if (is_stopping) {
       adapter.close_connections("the adapter is stopping");
     }
@@ -139,6 +146,12 @@ Result<> run_adapter(const Options& options) {
   const auto server = TcpServer::open(*address, kMaxConnectionCount, metrics);
   KESTREL_RETURN_IF_ERROR(server);
   (*server)->set_limit_source("kestrel-fix");
+  std::optional<TlsTransport> tls;
+  if (!options.tls_key_path.empty()) {
+    auto tls_context = TlsContext::open(options.tls_certificate_path, options.tls_key_path);
+    KESTREL_RETURN_IF_ERROR(tls_context);
+    tls.emplace(std::move(*tls_context), **server);
+  }
   using enum Database::Durability;
   const auto database =
       Database::open(options.state_directory, options.is_fsync_disabled ? kWrite : kFsync);
@@ -152,7 +165,7 @@ Result<> run_adapter(const Options& options) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
     KESTREL_RETURN_IF_ERROR(http_server.start(options.address, options.http_port));
   }
-  return serve_clients(context, **server);
+  return serve_clients(context, **server, tls ? &*tls : nullptr);
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -168,6 +181,11 @@ void add_options(CLI::App& app, Options& options) {
       ->required();
   app.add_option("--address", options.address, "IPv4 address to listen on")->capture_default_str();
   app.add_option("--port", options.port, "FIX port; 0 selects a free one")->capture_default_str();
+  auto* certificate = app.add_option("--tls-certificate", options.tls_certificate_path,
+                                     "PEM certificate chain; the FIX port then requires TLS 1.3");
+  auto* key = app.add_option("--tls-key", options.tls_key_path, "Its PEM private key");
+  certificate->needs(key);
+  key->needs(certificate);
   app.add_option("--http-port", options.http_port, "Serve /health, /status and /metrics");
   app.add_option("--name", options.name, "Node name in logs and metrics")->capture_default_str();
   app.add_option("--currency", options.currency, "The only Currency (15) that orders may name")

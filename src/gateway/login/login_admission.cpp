@@ -262,9 +262,13 @@ const Login* LoginAdmission::authenticate_client(const PendingLogin& login) {
   const soup::LoginRequest& request = login.request;
   const Login* const credentials =
       context_.stream.get_reference_data().find_login(request.username);
+  const auto is_valid_under = [&](const SecretKey& key) {
+    return verify_password(key, credentials->credential, request.password);
+  };
   const bool is_authentic =
       credentials != nullptr &&
-      verify_password(context_.config.password_key, credentials->credential, request.password);
+      (is_valid_under(context_.config.password_key) ||
+       std::ranges::any_of(context_.config.alternate_password_keys, is_valid_under));
   if (is_authentic && credentials->credential.is_enabled) {
     return credentials;
   }

@@ -1,6 +1,7 @@
 """Controls a cluster through the `kestrel` command, signals and the nodes' HTTP endpoints."""
 
 import csv
+import hashlib
 import http.client
 import json
 import os
@@ -41,8 +42,10 @@ class Node:
         self._cluster = cluster
 
     def send_request(self, method, path, body=None, token=None):
-        """Return the HTTP status and body text. `token` defaults to the admin token."""
-        headers = {"Authorization": f"Bearer {token or self._cluster.admin_token}"}
+        """Return the HTTP status and body text. `token` defaults to the one that `path` needs."""
+        token = token or (self._cluster.node_token if path.startswith("/internal/")
+                          else self._cluster.admin_token)
+        headers = {"Authorization": f"Bearer {token}"}
         connection = http.client.HTTPConnection(self.http_address, timeout=TIMEOUT_SECONDS)
         try:
             connection.request(method, path, body, headers)
@@ -109,7 +112,7 @@ class Cluster:
         self.directory = directory
         self.config_path = directory / "cluster.toml"
         self.config = tomllib.loads(self.config_path.read_text())
-        self.admin_token = tomllib.loads((directory / "secrets.toml").read_text())["admin_token"]
+        self.load_secrets()
         with open(directory / "credentials.csv", newline="") as file:
             self.passwords = {row["username"]: row["password"] for row in csv.DictReader(file)}
         addresses = {host["name"]: host["address"] for host in self.config["hosts"]}
@@ -117,6 +120,12 @@ class Cluster:
                       for config in self.config["nodes"]}
         self.gateways = self.get_nodes("gateway")
         self.gateway_addresses = [gateway.client_address for gateway in self.gateways]
+
+    def load_secrets(self):
+        self.secrets = tomllib.loads((self.directory / "secrets.toml").read_text())
+        self.admin_token = self.secrets["admin_token"]
+        self.node_token = hashlib.blake2b(b"node token", digest_size=32,
+                                          key=bytes.fromhex(self.secrets["cluster_key"])).hexdigest()
 
     def get_nodes(self, prefix):
         """Return the nodes of a role ("engine") or of a group ("engine-0")."""

@@ -193,8 +193,10 @@ class Initiator:
 class RawConnection:
     """Answers each TestRequest when it reads it, unless `is_answering` is false."""
 
-    def __init__(self, adapter, next_number=1, login=1):
+    def __init__(self, adapter, next_number=1, login=1, tls_context=None):
         self.socket = socket.create_connection((adapter.host, FIX_PORT), TIMEOUT_SECONDS)
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=adapter.host)
         self.username, self.password = get_credentials(adapter.cluster, login)
         self.next_number = next_number
         self.is_answering = True

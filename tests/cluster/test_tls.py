@@ -1,0 +1,115 @@
+"""Tests TLS on the admin API and on FIX."""
+
+import contextlib
+import http.client
+import json
+import os
+import socket
+import ssl
+
+import pytest
+
+from support.cluster import BUILD_DIRECTORY, run_kestrel, run_program
+from support.fix import FIX_PORT, Adapter, RawConnection, make_order
+from support.risk_desk import RiskDesk
+from support.waiting import TIMEOUT_SECONDS
+
+TLS_PORTS = [9443, 9444]  # Free, because each cluster has its own loopback address.
+
+
+def write_certificate(cluster):
+    """Replace the cluster's certificate and key, and return a client context that trusts them."""
+    certificate_path = cluster.directory / "tls.crt"
+    run_program("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                "-noenc", "-subj", "/CN=exchange", "-keyout", cluster.directory / "tls.key",
+                "-out", certificate_path, "-addext", f"subjectAltName=IP:{get_host(cluster)}")
+    return ssl.create_default_context(cafile=certificate_path)
+
+
+def get_host(cluster):
+    return cluster.config["hosts"][0]["address"]
+
+
+@pytest.fixture
+def cluster(init_exchange):
+    return init_exchange("tls_certificate_path=tls.crt", "tls_key_path=tls.key",
+                         *(f"nodes.admin-{index}.tls_port={port}"
+                           for index, port in enumerate(TLS_PORTS)))
+
+
+@pytest.fixture
+def tls_context(cluster):
+    context = write_certificate(cluster)
+    cluster.start_nodes()
+    return context
+
+
+def fetch_path(cluster, context, path):
+    connection = http.client.HTTPSConnection(get_host(cluster), TLS_PORTS[0], context=context,
+                                             timeout=TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        connection.request("GET", path, headers={"Authorization": f"Bearer {cluster.admin_token}"})
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def test_command_verifies_the_certificate_and_fails_over(cluster, tls_context, tmp_path):
+    urls = [f"https://{get_host(cluster)}:{port}" for port in TLS_PORTS]
+    environment = os.environ | {
+        "KESTREL_ADMIN_URL": ",".join(urls),
+        "KESTREL_ADMIN_TOKEN": RiskDesk(cluster).create_operator("anna", "admin").token}
+    assert "not trusted" in run_kestrel("day", "show", "--timeout=1", env=environment,
+                                        expected_exit_code=1).stderr
+    environment["SSL_CERT_FILE"] = str(cluster.directory / "tls.crt")
+    path = tmp_path / "import.csv"
+    path.write_text("account_id,balance\n" + "".join(f"{id},5\n" for id in range(1000, 11000)))
+    run_kestrel("account", "import", path, env=environment)
+    cluster.nodes["admin-0"].kill()
+    for command, key, expected in [("account list", "account_count", 10100),
+                                   ("operator show", "admin_urls", urls)]:
+        result = run_kestrel(*command.split(), "--json", env=environment)
+        assert json.loads(result.stdout)[key] == expected
+
+
+def test_tls_port_serves_only_the_api_and_only_by_tls_1_3(cluster, tls_context):
+    assert {path: fetch_path(cluster, tls_context, path)[0]
+            for path in ["/", "/health", "/api/v1/day/show", "/metrics", "/status", "/stalls"]} == {
+        "/": 200, "/health": 200, "/api/v1/day/show": 200, "/metrics": 404, "/status": 404,
+        "/stalls": 404}
+    tls_context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with pytest.raises(ssl.SSLError):
+        fetch_path(cluster, tls_context, "/")
+
+
+def test_new_certificate_applies_without_a_restart_and_an_invalid_one_does_not(cluster, tls_context):
+    new_context = write_certificate(cluster)
+    assert fetch_path(cluster, new_context, "/health")[0] == 200
+    (cluster.directory / "tls.key").write_text("no key")
+    assert fetch_path(cluster, new_context, "/health")[0] == 200
+    cluster.nodes["admin-0"].wait_for_log_message("kept the previous TLS certificate")
+    result = run_program(BUILD_DIRECTORY / "kestrel-fix", "--gateways", cluster.gateway_addresses[0],
+                         "--state-directory=fix", "--port=0", "--tls-certificate=tls.crt",
+                         "--tls-key=tls.key", cwd=cluster.directory, expected_exit_code=1)
+    assert "cannot load tls.key" in result.stderr
+
+
+def test_fix_session_trades_over_tls_through_a_new_certificate(cluster, tls_context):
+    options = ["--tls-certificate", cluster.directory / "tls.crt",
+               "--tls-key", cluster.directory / "tls.key"]
+    with contextlib.closing(Adapter(cluster, options)) as adapter:
+        with socket.create_connection((adapter.host, FIX_PORT), TIMEOUT_SECONDS) as plain_socket:
+            plain_socket.sendall(b"8=FIX.4.4\x019=5\x0135=A\x0110=000\x01")
+            adapter.wait_for_log_message("closing a TLS connection")
+        buyer = RawConnection(adapter, login=99, tls_context=tls_context)
+        buyer.send_logon().expect_message(MsgType="A")
+        seller = RawConnection(adapter, login=100, tls_context=write_certificate(cluster))
+        seller.send_logon().expect_message(MsgType="A")
+        order_count = 20_000  # Their reports exceed the sockets' buffers.
+        buyer.socket.sendall(b"".join(buyer.encode_message(make_order(f"b{index}", OrderQty=1))
+                                      for index in range(order_count)))
+        for index in range(order_count):
+            buyer.expect_message(ExecType=0, ClOrdID=f"b{index}")
+        seller.send_message(make_order("s", Side=2, OrderQty=1))
+        buyer.expect_message(ExecType="F", ClOrdID="b0")
+        seller.socket.close()
+        adapter.wait_for_log_message("login U00100 disconnected")
