@@ -15,6 +15,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Positions and position limits](positions.md)
 - [Firms](firms.md)
 - [Operators](operators.md)
+- [Bulk changes](bulk-changes.md)
 - [The gateway's structure](gateway-structure.md)
 - [The sequencer orders logins](login-order.md)
 - [Logins at the gateway, without clocks](gateway-logins.md)

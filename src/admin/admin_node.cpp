@@ -71,6 +71,12 @@ std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id
   return reply && reply->status == RequestStatus::kUnconfirmed ? reply : std::nullopt;
 }
 
+std::span<const ImportFinding> AdminNode::get_findings(RequestId request_id) const {
+  const auto entry = pending_requests_.find(request_id);
+  return entry == pending_requests_.end() ? std::span<const ImportFinding>{}
+                                          : entry->second.findings;
+}
+
 void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
   if (datagram.kind != MessageKind::kChannel || datagram.source.role != Role::kSequencer) {
     return;
@@ -116,7 +122,7 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.attempt_id = key.attempt_id;
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
-    if (batch.size() == 1) {
+    if (batch.size() == 1 || (remaining_count == 0 && request.import_mode == ImportMode::kUpdate)) {
       channel_.send_message(OrderedAdminRequest{
           .uncertainty_ms = key.uncertainty_ms, .issue_time = key.issue_time, .request = request});
     } else {
@@ -129,6 +135,12 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
 void AdminNode::on_message(Bytes message) {
   if (get_message_type(message) == MessageType::kAdminReply) {
     record_reply(load_value<AdminReply>(message));
+  } else if (get_message_type(message) == MessageType::kImportFinding) {
+    const auto finding = load_value<ImportFinding>(message);
+    if (const auto entry = pending_requests_.find(finding.request_id);
+        entry != pending_requests_.end()) {
+      entry->second.findings.push_back(finding);
+    }
   } else if (get_message_type(message) == MessageType::kActionTimeReply) {
     const auto reply = load_value<ActionTimeReply>(message);
     if (const auto entry = time_handlers_.extract(reply.tag)) {

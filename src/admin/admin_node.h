@@ -39,6 +39,9 @@ class AdminNode final : public Node {
   /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
   [[nodiscard]] std::optional<AdminReply> find_unconfirmed_reply(RequestId request_id) const;
 
+  /// Returns what the sequencer has reported of an import. Valid in its `on_reply`.
+  [[nodiscard]] std::span<const ImportFinding> get_findings(RequestId request_id) const;
+
   /// While it is set, the node reports itself as unhealthy.
   [[nodiscard]] Metric& get_audit_failure_gauge() { return audit_failure_; }
 
@@ -63,6 +66,7 @@ class AdminNode final : public Node {
     MonotonicTime send_time;
     bool is_resent = false;
     std::optional<AdminReply> reply;  // The newest. Set once the request is committed.
+    std::vector<ImportFinding> findings;
   };
 
   [[nodiscard]] bool has_capacity(const AdminRequest& request) const;

@@ -63,9 +63,11 @@ std::shared_ptr<PendingReply> ClusterAccess::submit_batch(const RequestKey& key,
                                                           std::span<const AdminRequest> batch,
                                                           std::string_view audit_row) {
   auto result = std::make_shared<PendingReply>();
-  const auto set_reply = [result](const AdminReply& reply) { result->set_reply(reply); };
+  const auto set_reply = [this, result](const AdminReply& reply) {
+    result->set_reply(reply, node_.get_findings(reply.request_id));
+  };
   if (!loop_.execute_task([&] { node_.submit_batch(key, batch, set_reply, audit_row); })) {
-    set_reply({.status = RequestStatus::kUnavailable});
+    result->set_reply({.status = RequestStatus::kUnavailable});
   }
   return result;
 }

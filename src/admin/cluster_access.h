@@ -20,17 +20,21 @@ namespace kestrel::admin {
 /// Passes a reply from the event loop to the HTTP thread that polls for it.
 class PendingReply {
  public:
-  void set_reply(const AdminReply& reply) {
+  void set_reply(const AdminReply& reply, std::span<const ImportFinding> findings = {}) {
     const std::lock_guard lock{mutex_};
+    findings_.assign(findings.begin(), findings.end());
     reply_ = reply;
   }
   [[nodiscard]] std::optional<AdminReply> get_reply() {
     const std::lock_guard lock{mutex_};
     return reply_;
   }
+  /// Valid once get_reply has returned one.
+  [[nodiscard]] std::span<const ImportFinding> get_findings() const { return findings_; }
 
  private:
   std::mutex mutex_;
+  std::vector<ImportFinding> findings_;
   std::optional<AdminReply> reply_;
 };
 

@@ -64,7 +64,7 @@ Json describe_mass_cancel(MassCancelOrder order) {
 Json describe_binding(const AccountBinding& binding) {
   return {{"username", trim_text(binding.username)},
           {"user_ref_index", binding.user_ref_index},
-          {"account_id", binding.account_id}};
+          {"account_id", binding.account_id == kNoAccount ? Json() : Json(binding.account_id)}};
 }
 
 /// Has a function for each type of body.

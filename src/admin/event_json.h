@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "config/reference_csv.h"
 #include "wire/operator.h"
 #include "wire/stream_event.h"
 #include "wire/trade_break.h"
@@ -22,7 +23,6 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] std::string_view get_side_name(Side side);
 [[nodiscard]] std::string_view get_liquidity_name(Liquidity liquidity);
 
-inline constexpr std::array<std::string_view, 2> kExposureModeNames{"gross", "net"};
 [[nodiscard]] inline std::string_view get_mode_name(ExposureMode mode) {
   return to_underlying(mode) < kExposureModeNames.size() ? kExposureModeNames[to_underlying(mode)]
                                                          : "unknown";

@@ -99,7 +99,7 @@ void add_action_defaults(Json& values) {
 
 /// Fails for a refusal, and if the output cannot be written.
 Result<> print_response(const HttpResponse& response, bool is_json) {
-  if (is_json) {
+  if (is_json || response.get_header_value("Content-Type") == "text/csv") {
     std::fputs(response.body.c_str(), stdout);
   } else if (response.status == 200) {
     std::fputs(format_report(Json::parse(response.body)).c_str(), stdout);
@@ -134,8 +134,8 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
     add_action_defaults(values);
     KESTREL_RETURN_IF_ERROR(admin::check_request_id_encoding(values["request_id"]));
   }
-  const auto response = endpoint.kind == EndpointKind::kSetting
-                            ? client->call_ordered_endpoint(endpoint, values)
+  const auto response = endpoint.is_ordered(values.contains("update"))
+                            ? client->call_ordered_endpoint(endpoint, values, *upload)
                             : client->call_endpoint(endpoint, values, *upload);
   if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
     KESTREL_RETURN_IF_ERROR(response);
@@ -167,7 +167,7 @@ void add_endpoint_command(CLI::App& group_command, const Endpoint& endpoint) {
   }
   if (std::holds_alternative<Endpoint::JsonHandler>(endpoint.handler)) {
     command.add_flag("--json", options->is_json, "Print the API's response");
-  } else {
+  } else if (!std::holds_alternative<Endpoint::FileHandler>(endpoint.handler)) {
     auto* output = command.add_option("--output", options->download.output_path,
                                       "File to write (default: standard output)");
     if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {

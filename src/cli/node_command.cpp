@@ -27,11 +27,26 @@
 namespace kestrel {
 namespace {
 
+void add_session_route(NodeRuntime& runtime, const Gateway& gateway) {
+  static constexpr WorkerPool kPool{1};
+  const auto serve_sessions = [&](const ReceivedRequest&) {
+    std::vector<SessionSummary> sessions;
+    if (!runtime.get_event_loop().execute_task([&] { sessions = gateway.list_sessions(); })) {
+      return make_error_response(503, "the node is stopping");
+    }
+    return HttpResponse{.body = {reinterpret_cast<const char*>(sessions.data()),
+                                 sessions.size() * sizeof(SessionSummary)}};
+  };
+  runtime.get_http_router().add_route("GET", kSessionsPath,
+                                      {.handler = serve_sessions, .pool = &kPool});
+}
+
 Result<> run_gateway(NodeRuntime& runtime) {
   const auto server = runtime.open_client_server();
   KESTREL_RETURN_IF_ERROR(server);
   const auto gateway = std::make_unique<Gateway>(runtime.get_context(), **server);
   runtime.get_event_loop().serve_clients(**server, *gateway);
+  add_session_route(runtime, *gateway);
   runtime.add_task_route("/drain", [&] { gateway->set_draining(true); });
   runtime.add_task_route("/undrain", [&] { gateway->set_draining(false); });
   record::add_reject_route(runtime, gateway->get_rejects());

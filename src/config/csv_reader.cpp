@@ -47,6 +47,9 @@ std::size_t find_column(Cells headers, const CsvColumn& column) {
       return index;
     }
   }
+  if (!column.alias.empty()) {
+    return find_column(headers, {column.alias, column.is_required});
+  }
   const bool is_first = !headers.empty() && normalize_name(headers.front()) == name;
   return is_first && column.is_required ? 0 : kAbsent;
 }
@@ -159,12 +162,13 @@ Result<std::uint64_t> parse_whole_number(std::string_view text, std::uint64_t ma
 /// Maps the cells of each row to the requested columns.
 class CsvReader {
  public:
-  CsvReader(const std::filesystem::path& path, std::span<const CsvColumn> columns,
+  CsvReader(const CsvSource& source, std::span<const CsvColumn> columns,
             const HeaderCandidate& header, const CsvRowHandler& handle_row)
-      : handle_row_{handle_row},
+      : source_{source},
+        handle_row_{handle_row},
         header_row_number_{header.row_number},
         tokenizer_{header.delimiter, [this](Cells cells) { on_row(cells); }} {
-    row_.file_name_ = path.string();
+    row_.file_name_ = source.path.string();
     row_.columns_ = columns;
     row_.cells_.resize(columns.size());
     row_.delimiter_ = header.delimiter;
@@ -273,6 +277,15 @@ class CsvReader {
   }
 
   Result<> read_data(Cells cells) {
+    Result<> result = read_cells(cells);
+    if (result || has_invalid_header_ || !source_.on_invalid_row) {
+      return result;
+    }
+    source_.on_invalid_row(row_.row_number_, result.error());
+    return {};
+  }
+
+  Result<> read_cells(Cells cells) {
     const bool has_excess_text = has_text(cells.subspan(std::min(header_width_, cells.size())));
     if (has_excess_text || (cells.size() > header_cell_count_ && has_split_number(cells))) {
       return make_row_error(fmt::format(
@@ -284,6 +297,7 @@ class CsvReader {
         break;
       }
       if (resembles_amount(cells[index])) {
+        has_invalid_header_ = true;
         return make_unknown_column_error(header, fmt::format("holds the number {}", cells[index]));
       }
     }
@@ -362,6 +376,7 @@ class CsvReader {
     return make_error("{}: row {}: {}", row_.file_name_, tokenizer_.get_row_number(), message);
   }
 
+  const CsvSource& source_;
   const CsvRowHandler& handle_row_;
   std::uint64_t header_row_number_;
   CsvTokenizer tokenizer_;
@@ -374,6 +389,7 @@ class CsvReader {
   std::size_t header_width_ = 0;  // Without the empty cells at its end.
   std::size_t header_cell_count_ = 0;
   std::size_t required_cell_count_ = 0;  // Through the last required column.
+  bool has_invalid_header_ = false;      // A data row has shown that.
   Result<> result_;
 };
 
@@ -475,7 +491,7 @@ Result<> read_csv(const CsvSource& source, std::span<const CsvColumn> columns,
         "{}: missing column {} (expected a header row delimited by commas, semicolons or tabs)",
         path.string(), fmt::join(header.missing_names, ", "));
   }
-  CsvReader reader{path, columns, header, handle_row};
+  CsvReader reader{source, columns, header, handle_row};
   while (!chunk.empty()) {
     KESTREL_RETURN_IF_ERROR(reader.parse_chunk(chunk));
     KESTREL_RETURN_IF_ERROR(read_chunk());

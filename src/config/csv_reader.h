@@ -25,6 +25,7 @@ struct CsvColumn {
   SplitCheck split_check = SplitCheck::kNone;
   /// While the file lacks this optional column, an unknown one that may be it is refused.
   bool may_be_misnamed = true;
+  std::string_view alias;  // Another header, for a file without `name`.
 };
 
 /// One data row. `column` is an index into the columns given to read_csv, whatever their order in
@@ -81,6 +82,8 @@ struct CsvSource {
   /// Called once, after a valid file's last row, if it has unknown columns.
   std::function<void(std::string_view file_name, std::span<const std::string> headers)>
       on_ignored_columns = warn_of_ignored_columns;
+  /// If set, gets the error of each invalid data row, and the reading continues.
+  std::function<void(std::uint64_t row_number, Error)> on_invalid_row;
 };
 
 using CsvRowHandler = std::function<Result<>(const CsvRow&)>;

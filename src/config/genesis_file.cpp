@@ -64,7 +64,8 @@ struct AccountRecord {
   std::uint16_t is_killed = 0;
   Money net_filled;
   FirmId firm_id = kDefaultFirm;
-  std::array<std::uint8_t, 6> padding{};
+  Flag is_closed = false;
+  std::array<std::uint8_t, 5> padding{};
 };
 
 struct LoginRecord {
@@ -122,9 +123,10 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
   append_raw(body, std::as_bytes(std::span{genesis.instruments}));
   for (const GenesisAccount& account : genesis.accounts) {
     const auto id_count = static_cast<std::uint16_t>(account.restricted_instruments.size());
-    append_raw(body, to_bytes(AccountRecord{account.balance, account.filled, account.limits,
-                                            account.id, id_count, account.is_killed,
-                                            account.net_filled, account.firm_id}));
+    append_raw(body,
+               to_bytes(AccountRecord{account.balance, account.filled, account.limits, account.id,
+                                      id_count, account.is_killed, account.net_filled,
+                                      account.firm_id, account.is_closed}));
     append_raw(body, std::as_bytes(std::span{account.restricted_instruments}));
   }
   for (const Login& login : genesis.logins) {
@@ -222,8 +224,8 @@ class BodyDecoder {
     if (!consume_record(record)) {
       return false;
     }
-    account = {record.id, record.balance,    record.filled, record.limits, record.is_killed != 0,
-               {},        record.net_filled, record.firm_id};
+    account = {record.id, record.balance,    record.filled,  record.limits,   record.is_killed != 0,
+               {},        record.net_filled, record.firm_id, record.is_closed};
     return consume_elements(record.restricted_instrument_count, account.restricted_instruments);
   }
 

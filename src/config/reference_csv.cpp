@@ -2,8 +2,11 @@
 
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <charconv>
+#include <sstream>
 
 #include "config/csv_reader.h"
+#include "config/names.h"
 #include "core/decimal.h"
 
 namespace kestrel {
@@ -20,6 +23,11 @@ enum AccountColumn : std::uint8_t {
   kKilled,
   kKillPending,
   kRestrictedSymbols,
+  kMode,  // This and the rest are kImportColumns.
+  kFirm,
+  kFirmLimit,
+  kLogins,
+  kCancelOnDisconnect,
 };
 constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {"account_id"},
@@ -32,6 +40,14 @@ constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {.name = "killed", .is_required = false, .may_be_misnamed = false},
     {.name = "kill_pending", .is_required = false, .may_be_misnamed = false},
     {.name = "restricted_symbols", .is_required = false, .may_be_misnamed = false},
+}};
+
+constexpr std::array<CsvColumn, 5> kImportColumns{{
+    {.name = "mode", .is_required = false, .may_be_misnamed = false},
+    {.name = "firm", .is_required = false, .may_be_misnamed = false},
+    {"firm_limit", false, SplitCheck::kMoney, /*may_be_misnamed=*/false},
+    {.name = "logins", .is_required = false, .may_be_misnamed = false, .alias = "login"},
+    {.name = "cancel_on_disconnect", .is_required = false, .may_be_misnamed = false},
 }};
 
 enum InstrumentColumn : std::uint8_t {
@@ -117,7 +133,7 @@ Result<> read_limits(const CsvRow& row, AccountLimits& limits) {
   });
 }
 
-/// An import cannot apply these controls of `account show`, and must not drop them.
+/// A genesis cannot take these controls of `account show`, and must not drop them.
 Result<> check_no_controls(const CsvRow& row) {
   const auto make_control_error = [&](std::size_t column, const char* command) {
     return row.make_cell_error(
@@ -134,6 +150,81 @@ Result<> check_no_controls(const CsvRow& row) {
   }
   if (!row.is_empty(kRestrictedSymbols) && row.get_text(kRestrictedSymbols) != "[]") {
     return make_control_error(kRestrictedSymbols, "restrict");
+  }
+  return {};
+}
+
+/// Leaves `value` unset if the cell is empty.
+template <typename Value>
+Result<> read_optional_cell(const CsvRow& row, std::size_t column, std::optional<Value>& value,
+                            auto parse_cell) {
+  return row.is_empty(column) ? Result<>{} : parse_cell(column).map([&](auto parsed_value) {
+    value = static_cast<Value>(parsed_value);
+  });
+}
+
+/// The cell has entries such as NORTH or BROKER:3, separated by spaces.
+Result<> read_logins(const CsvRow& row, std::vector<AccountRow::Binding>& logins) {
+  std::istringstream stream{std::string{row.get_text(kLogins)}};
+  for (std::string entry; stream >> entry;) {
+    const std::size_t separator = entry.find(':');
+    const auto username = parse_username(entry.substr(0, separator));
+    if (!username) {
+      return row.make_cell_error(kLogins, username.error().message + "; separate logins by spaces");
+    }
+    AccountRow::Binding& binding = logins.emplace_back(*username);
+    if (separator != std::string::npos) {
+      const char* const end = entry.data() + entry.size();
+      const auto result =
+          std::from_chars(entry.data() + separator + 1, end, binding.user_ref_index.emplace());
+      if (result.ec != std::errc{} || result.ptr != end) {
+        return row.make_cell_error(
+            kLogins, fmt::format("\"{}\" has no index from 0 to 255 after its colon", entry));
+      }
+    }
+  }
+  return {};
+}
+
+Result<> read_import_cells(const CsvRow& row, AccountRow& account) {
+  const auto parse_amount = [&](std::size_t column) {
+    Money amount;
+    return read_amount(row, column, amount).map([&] { return amount; });
+  };
+  const auto parse_mode = [&](std::size_t column) {
+    return row.parse_choice(column, kExposureModeNames);
+  };
+  const auto parse_firm = [&](std::size_t column) {
+    const std::string_view text = row.get_text(column);  // An export writes -X as '-X.
+    return parse_firm_name(text.substr(text.starts_with("'-") ? 1 : 0))
+        .map_error(
+            [&](const Error& error) { return row.make_cell_error(column, error.message).value(); });
+  };
+  const auto parse_flag = [&](std::size_t column) { return row.parse_flag(column); };
+  KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kBalance, account.balance, parse_amount));
+  KESTREL_RETURN_IF_ERROR(read_limits(row, account.limits));
+  for (std::size_t column = kMaxOrderNotional; column <= kSelfTradePrevention; ++column) {
+    account.limit_mask |= row.is_empty(column) ? 0 : 1 << (column - kMaxOrderNotional);
+  }
+  KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kMode, account.mode, parse_mode));
+  KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kFirm, account.firm, parse_firm));
+  KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kFirmLimit, account.firm_limit, parse_amount));
+  KESTREL_RETURN_IF_ERROR(read_logins(row, account.logins));
+  KESTREL_RETURN_IF_ERROR(
+      read_optional_cell(row, kCancelOnDisconnect, account.cancel_on_disconnect, parse_flag));
+  if (account.firm_limit && !account.firm) {
+    return row.make_cell_error(kFirmLimit, "the row has no firm");
+  }
+  if (account.cancel_on_disconnect.value_or(false) && account.logins.empty()) {
+    return row.make_cell_error(kCancelOnDisconnect, "the row has no login");
+  }
+  for (const std::size_t column : {kKilled, kKillPending}) {
+    KESTREL_RETURN_IF_ERROR(parse_flag(column).map([&](bool flag) {
+      account.kill_column = flag ? kAccountColumns[column].name.data() : account.kill_column;
+    }));
+  }
+  if (row.get_text(kRestrictedSymbols) != "[]") {
+    account.restricted_symbols = row.get_text(kRestrictedSymbols);
   }
   return {};
 }
@@ -210,8 +301,7 @@ Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::si
 
 }  // namespace
 
-Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source,
-                                                  const CsvRowHandler& on_valid_row) {
+Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source) {
   std::vector<GenesisAccount> accounts;
   RowNumbers<AccountId> rows_by_id;
   const auto read_row = [&](const CsvRow& row) -> Result<> {
@@ -226,13 +316,40 @@ Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source,
     KESTREL_RETURN_IF_ERROR(check_unique(row, kAccountId, account.id, rows_by_id));
     KESTREL_RETURN_IF_ERROR(read_amount(row, kBalance, account.balance));
     KESTREL_RETURN_IF_ERROR(read_limits(row, account.limits));
-    KESTREL_RETURN_IF_ERROR(check_no_controls(row));
-    return on_valid_row ? on_valid_row(row) : Result<>{};
+    return check_no_controls(row);
   };
   KESTREL_RETURN_IF_ERROR(read_csv(source, kAccountColumns, read_row));
   if (accounts.empty()) {
     return make_error("{} contains no accounts", source.path.native());
   }
+  return accounts;
+}
+
+Result<std::vector<AccountRow>> load_account_rows(const CsvSource& source, bool requires_balance) {
+  std::vector columns(kAccountColumns.begin(), kAccountColumns.end());
+  columns.insert(columns.end(), kImportColumns.begin(), kImportColumns.end());
+  columns[kBalance].is_required = requires_balance;
+  std::vector<AccountRow> accounts;
+  RowNumbers<AccountId> rows_by_id;
+  const auto read_row = [&](const CsvRow& row) -> Result<> {
+    const auto id = row.parse_integer(kAccountId, to_underlying(kNoAccount) - 1);
+    KESTREL_RETURN_IF_ERROR(id);
+    AccountRow account{row.get_row_number(), static_cast<AccountId>(*id)};
+    KESTREL_RETURN_IF_ERROR(check_unique(row, kAccountId, account.id, rows_by_id));
+    if (requires_balance && row.is_empty(kBalance)) {
+      return row.make_cell_error(kBalance, "the cell is empty");
+    }
+    return read_import_cells(row, account).map([&] { accounts.push_back(std::move(account)); });
+  };
+  // The reader can refuse a row after its handler.
+  CsvSource checked_source = source;
+  checked_source.on_invalid_row = [&](std::uint64_t row_number, Error error) {
+    if (!accounts.empty() && accounts.back().row_number == row_number) {
+      accounts.pop_back();
+    }
+    source.on_invalid_row(row_number, std::move(error));
+  };
+  KESTREL_RETURN_IF_ERROR(read_csv(checked_source, columns, read_row));
   return accounts;
 }
 

@@ -15,10 +15,38 @@ inline constexpr std::size_t kMaxGenesisAccountCount = 999'999;
 inline constexpr std::array<std::string_view, 3> kSelfTradeModes{"off", "cancel_newest",
                                                                  "cancel_oldest"};
 
-/// Reads accounts.csv, in file order. docs/configuration.md lists the columns. `on_valid_row`, if
-/// set, is called once for each account. A file without a row is an error, as for instruments.
-[[nodiscard]] Result<std::vector<GenesisAccount>> load_accounts(
-    const CsvSource& source, const CsvRowHandler& on_valid_row = {});
+inline constexpr std::array<std::string_view, 2> kExposureModeNames{"gross", "net"};
+
+/// Reads accounts.csv, in file order. docs/configuration.md lists the columns.
+/// A file without a row is an error, as for instruments.
+[[nodiscard]] Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source);
+
+/// A row of `account import`. An empty cell leaves its value unset.
+struct AccountRow {
+  struct Binding {
+    Username username{};
+    std::optional<std::uint8_t> user_ref_index;  // Orders the login's new accounts.
+  };
+
+  std::uint64_t row_number = 0;
+  AccountId id{};
+  std::optional<Money> balance;
+  AccountLimits limits;
+  std::uint8_t limit_mask =
+      0;  // The limits with a value, in the order of AccountLimits from bit 0.
+  std::optional<ExposureMode> mode;
+  std::optional<FirmName> firm;
+  std::optional<Money> firm_limit;
+  std::vector<Binding> logins;
+  std::optional<bool> cancel_on_disconnect;
+  // An import cannot set these controls.
+  const char* kill_column = nullptr;  // The name of one that is true.
+  std::string restricted_symbols;
+};
+
+/// Returns the valid rows. `source` has an `on_invalid_row`.
+[[nodiscard]] Result<std::vector<AccountRow>> load_account_rows(const CsvSource& source,
+                                                                bool requires_balance);
 
 /// Reads instruments.csv. Ids follow file order; rows without an engine are assigned round-robin.
 /// A row can name an engine below `engine_limit`, which defaults to `engine_count`.

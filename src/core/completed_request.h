@@ -49,8 +49,15 @@ enum class RequestStatus : std::uint8_t {
   kVenueOnly = 57,
   kFirmLimitRaised = 58,
   kBlockedByVenue = 59,
+  kAccountClosed = 60,
+  kAccountNotKilled = 61,
+  kLoginEnabled = 62,
+  kLoginDeleted = 63,
   kUnknownMatch = 64,
   kAlreadyBroken = 65,
+  kAccountNotBound = 80,
+  kOnlyAccountOfLogin = 81,
+  kIndexesWouldChange = 82,
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

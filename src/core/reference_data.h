@@ -99,6 +99,12 @@ struct Login {
   std::vector<AccountId>
       account_ids;  // Indexed by UserRefIdx. Several logins may share an account.
   FirmId firm_id = kDefaultFirm;
+
+  /// Its username stays taken, because FIX adapters store messages by username.
+  [[nodiscard]] bool is_deleted() const {
+    return account_ids.empty() && !credential.is_enabled &&
+           credential.password_hash == PasswordHash{};
+  }
 };
 
 enum class MarketPhase : std::uint32_t {
@@ -124,6 +130,7 @@ struct GenesisAccount {
   std::vector<InstrumentId> restricted_instruments;
   Money net_filled;  // The buys less the sells in `filled`.
   FirmId firm_id = kDefaultFirm;
+  bool is_closed = false;
 };
 
 /// The trade reports of one account at one engine, in an earlier generation.

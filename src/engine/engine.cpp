@@ -741,6 +741,7 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kDeposit:
     case EventType::kWithdrawal:
     case EventType::kAccountReinstated:
+    case EventType::kAccountClosed:
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
     case EventType::kSettingLinked:

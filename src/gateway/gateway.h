@@ -47,6 +47,9 @@ class Gateway final : public Node,
 
   /// See SessionTable::set_draining.
   void set_draining(bool is_draining);
+  [[nodiscard]] std::vector<SessionSummary> list_sessions() const {
+    return sessions_.list_sessions();
+  }
 
   [[nodiscard]] gateway::RejectLog& get_rejects() { return sessions_.get_rejects(); }
 

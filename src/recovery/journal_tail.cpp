@@ -37,10 +37,12 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
       return previous_event != nullptr && previous_event->type == kSettingLinked
                  ? EventPosition::kLast
                  : EventPosition::kAny;
-    case kEpochGranted:
-    case kExposureModeSet:
-    case kInstrumentLimitsSet:
     case kFirmChanged:
+      return event.get_body<FirmChange>().is_imported ? EventPosition::kAny : EventPosition::kAlone;
+    case kExposureModeSet:
+      return event.get_body<ModeChange>().is_imported ? EventPosition::kAny : EventPosition::kAlone;
+    case kEpochGranted:
+    case kInstrumentLimitsSet:
     case kSymbolRestricted:
     case kAccountKilled:
     case kAccountReinstated:
@@ -63,6 +65,7 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kBalanceSet:
     case kCreditRetained:
     case kFirmAssigned:
+    case kAccountClosed:
       break;
   }
   return EventPosition::kAny;

@@ -169,7 +169,8 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
                                 ledger.is_killed,
                                 {restricted.begin(), restricted.end()},
                                 state.get_ledgers().get_net_filled(index),
-                                ledger.firm_id});
+                                ledger.firm_id,
+                                ledger.is_closed});
   }
   return genesis;
 }

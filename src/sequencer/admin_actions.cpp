@@ -32,6 +32,8 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   } else if (event.type == kBalanceSet || event.type == kExposureModeSet) {
     retained_credits_.begin_measurement(state_, event, select_engines(event));
+  } else if (event.type == kAccountClosed) {
+    free_credit(request, event.account_id);
   } else if (event.type == kFirmAssigned) {
     assign_linked_accounts(event);
   } else if (event.type == kPositionLimitSet) {
@@ -50,6 +52,46 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   } else if (event.type == kCredentialChanged && !event.get_body<Credential>().is_enabled) {
     disable_accounts(request, event.get_body<Credential>().username);
   }
+}
+
+// An import assigns each account itself. A new account has no use to measure.
+void AdminActions::commit_import_step(CompletedRequest& request, const ImportStep& step,
+                                      bool is_new_account) {
+  if (StreamEvent event = step.event; event.type == kFirmAssigned || is_new_account) {
+    publish_and_forward(request, event, 0);
+  } else {
+    commit_event(request, event, /*is_new_account=*/false, /*is_login_change=*/!step.is_creation);
+  }
+}
+
+void AdminActions::commit_removal(CompletedRequest& request, const StreamEvent& event) {
+  const bool is_deletion = event.type == kCredentialChanged;
+  const auto binding = event.get_body<AccountBinding>();
+  const Username username = is_deletion ? event.get_body<Credential>().username : binding.username;
+  const std::vector old_ids = state_.get_reference_data().find_login(username)->account_ids;
+  std::vector<AccountId> new_ids;
+  if (is_deletion) {
+    commit_event(request, event, /*is_new_account=*/false, /*is_login_change=*/true);
+  } else {
+    std::ranges::remove_copy(old_ids, std::back_inserter(new_ids), binding.account_id);
+  }
+  new_ids.resize(old_ids.size(), kNoAccount);
+  for (auto index = static_cast<std::uint16_t>(old_ids.size()); index-- > 0;) {
+    if (new_ids[index] != old_ids[index]) {
+      commit_event(request, make_event(kAccountBound, kNoAccount,
+                                       AccountBinding{username, index, new_ids[index]}));
+    }
+  }
+}
+
+// The day's fills stay the firm's credit until the next day starts.
+void AdminActions::free_credit(CompletedRequest& request, AccountId account_id) {
+  if (state_.get_risk_settings().find_next_balance(account_id)) {
+    commit_event(request, make_event(kNextBalanceSet, kNoAccount,
+                                     AccountAmount{.account_id = account_id, .has_amount = false}));
+  }
+  const BalanceChange change{.difference = Money{} - state_.find_ledger(account_id)->balance};
+  commit_event(request, make_event(kBalanceSet, account_id, change));
 }
 
 void AdminActions::commit_withdrawal(CompletedRequest& request, const StreamEvent& event) {

@@ -5,6 +5,7 @@
 
 #include "sequencer/engine_commands.h"
 #include "sequencer/exchange_state.h"
+#include "sequencer/import_validation.h"
 #include "sequencer/pending_withdrawals.h"
 #include "sequencer/retained_credits.h"
 #include "sequencer/suspended_owners.h"
@@ -27,6 +28,10 @@ class AdminActions {
   /// `is_login_change`, the engines get the credential's event; see CredentialRequest.
   void commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account = false,
                     bool is_login_change = false);
+  /// As commit_event, for a step of an import.
+  void commit_import_step(CompletedRequest& request, const ImportStep& step, bool is_new_account);
+  /// `event` is the validated event of a request with a Removal.
+  void commit_removal(CompletedRequest& request, const StreamEvent& event);
   /// The amount is reserved, or the account is killed and has it available. Records the outcome in
   /// `request`.
   void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
@@ -69,6 +74,7 @@ class AdminActions {
   void send_market_controls(EngineMask engines);
   void on_kill_published(const StreamEvent& event);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);
+  void free_credit(CompletedRequest& request, AccountId account_id);
   void confirm_firm_kill(FirmId firm_id);
   void assign_linked_accounts(const StreamEvent& event);
   [[nodiscard]] bool apply_next_balance();

@@ -23,6 +23,17 @@ Date get_expiry_date(const AdminRequest& request, WallTime time) {
              : Date{};
 }
 
+/// Returns whether `step` changes what the state before the import has.
+bool is_existing_subject(const ImportStep& step, const ExchangeState& state) {
+  return !step.is_creation &&
+         (step.event.account_id == kNoAccount || state.find_ledger(step.event.account_id));
+}
+
+/// Returns the single action that has the effect of `step`.
+AdminRequest make_setting_request(const AdminRequest& request, const ImportStep& step) {
+  return {.kept_fields = request.kept_fields, .event = step.event};
+}
+
 }  // namespace
 
 AdminProcessor::AdminProcessor(const Genesis& genesis, ExchangeState& state,
@@ -211,11 +222,9 @@ void AdminProcessor::hash_part(std::size_t index) {
 }
 
 void AdminProcessor::check_part(std::size_t index) {
-  const RequestStatus status = index < kMaxAdminBatchSize
-                                   ? active_->dry_run->try_request(active_->batch[index])
-                                   : kInvalidArgument;
-  if (status != kOk) {
-    complete_active_request(status, index);
+  const auto step = active_->dry_run->try_request(active_->batch[index], index);
+  if (!step) {
+    complete_active_request(step.error(), index);
   } else if (index + 1 == active_->batch.size()) {
     begin_phase(&AdminProcessor::apply_part);
   }
@@ -245,16 +254,90 @@ void AdminProcessor::apply_part(std::size_t index) {
     }
     return begin_phase(&AdminProcessor::prepare_market_open);
   }
-  const AccountIndex account_index = state_.get_ledgers().find_index(event->account_id);
-  const bool is_new_account =
-      account_index != kNoAccountIndex && account_index >= active_->existing_account_count;
   // The requests of earlier releases have no hour, so their logs replay unchanged.
   const AdminRequest& request = active_->batch[index];
-  actions_.commit_event(active_->outcome, *event, is_new_account,
+  if (request.removal != Removal::kNone &&
+      (event->type == EventType::kCredentialChanged || event->type == EventType::kAccountBound)) {
+    actions_.commit_removal(active_->outcome, *event);
+    return complete_active_request(kOk);
+  }
+  actions_.commit_event(active_->outcome, *event, is_new_account(event->account_id),
                         !request.is_new_login && request.request_hour != CyclicHour{});
   if (index + 1 == active_->batch.size()) {
     complete_active_request(kOk);
   }
+}
+
+// Unlike check_part, it continues after a refusal.
+void AdminProcessor::check_import_part(std::size_t index) {
+  const AdminRequest& request = active_->batch[index];
+  if (const auto step = active_->dry_run->try_request(request, index); !step) {
+    report_import_finding(index, step.error());
+  } else if (step->is_change) {
+    const bool is_superseded =
+        active_->issue_time && is_existing_subject(*step, state_) &&
+        action_times_.is_superseded(make_setting_request(request, *step), *active_->issue_time);
+    report_import_finding(index, is_superseded ? kSuperseded : kOk, step->is_creation);
+  }
+  if (index + 1 == active_->batch.size()) {
+    begin_phase(&AdminProcessor::check_import_result);
+  }
+}
+
+void AdminProcessor::check_import_result(std::size_t index) {
+  if (active_->dry_run->check_result(index,
+                                     [this](std::size_t request_index, RequestStatus status) {
+                                       report_import_finding(request_index, status);
+                                     })) {
+    return;
+  }
+  const auto [refused_index, status] = active_->first_refusal.value_or(std::pair{0, kOk});
+  if (active_->batch[0].is_dry_run) {
+    channels_.send_message(active_->peer,
+                           AdminReply{.status = status,
+                                      .refused_index = static_cast<std::uint32_t>(refused_index),
+                                      .request_id = active_->outcome.request_id});
+    end_active_request();
+  } else if (status != kOk) {
+    complete_active_request(status, refused_index);
+  } else {
+    begin_phase(&AdminProcessor::apply_import_part);
+  }
+}
+
+void AdminProcessor::apply_import_part(std::size_t index) {
+  const AdminRequest& request = active_->batch[index];
+  const auto step = plan_import_step(request, state_);
+  KESTREL_ASSERT(step.has_value(), "the dry run missed status {}", step.error());
+  const bool is_new = is_new_account(step->event.account_id);
+  // An equal value may be that of an action which an engine has yet to apply.
+  if (step->is_change || (active_->has_unconfirmed_commands && !is_new)) {
+    actions_.commit_import_step(active_->outcome, *step, is_new);
+  }
+  if (active_->issue_time && step->is_change && !step->is_creation && !is_new) {
+    action_times_.record_action(make_setting_request(request, *step), *active_->issue_time,
+                                active_->time.log, active_->uncertainty);
+  }
+  if (index + 1 == active_->batch.size()) {
+    active_->issue_time.reset();  // Each setting is recorded.
+    complete_active_request(kOk);
+  }
+}
+
+void AdminProcessor::report_import_finding(std::size_t index, RequestStatus status,
+                                           bool is_creation) {
+  channels_.send_message(active_->peer, ImportFinding{.status = status,
+                                                      .is_creation = is_creation,
+                                                      .index = static_cast<std::uint32_t>(index),
+                                                      .request_id = active_->outcome.request_id});
+  if (status != kOk && (!active_->first_refusal || index < active_->first_refusal->first)) {
+    active_->first_refusal = {index, status};
+  }
+}
+
+bool AdminProcessor::is_new_account(AccountId account_id) const {
+  const AccountIndex index = state_.get_ledgers().find_index(account_id);
+  return index != kNoAccountIndex && index >= active_->existing_account_count;
 }
 
 void AdminProcessor::prepare_market_open(std::size_t index) {
@@ -283,6 +366,12 @@ void AdminProcessor::admit_request() {
     end_active_request();
   } else if (const RequestStatus status = check_admission(); status != kOk) {
     refuse_active_request(status);
+  } else if (active_->batch.size() > kMaxAdminBatchSize) {
+    complete_active_request(kInvalidArgument, kMaxAdminBatchSize);
+  } else if (active_->batch[0].import_mode != ImportMode::kNone) {
+    active_->dry_run = std::make_unique<DryRun>(state_);
+    active_->has_unconfirmed_commands = !commands_.is_confirmed(state_.get_last_sequence());
+    begin_phase(&AdminProcessor::check_import_part);
   } else if (active_->batch.size() > 1) {
     active_->dry_run = std::make_unique<DryRun>(state_);
     begin_phase(&AdminProcessor::check_part);

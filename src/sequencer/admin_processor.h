@@ -10,6 +10,7 @@
 #include "sequencer/admin_actions.h"
 #include "sequencer/admin_validation.h"
 #include "sequencer/awaited_bounds.h"
+#include "sequencer/dry_run.h"
 #include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
 #include "sequencer/trade_breaks.h"
@@ -73,7 +74,10 @@ class AdminProcessor {
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;
-    StreamEvent market_open;  // Committed once the accounts are reset.
+    /// Of an import: its refusal with the lowest index.
+    std::optional<std::pair<std::size_t, RequestStatus>> first_refusal;
+    bool has_unconfirmed_commands = false;  // When the import began.
+    StreamEvent market_open;                // Committed once the accounts are reset.
   };
 
   void on_request(NodeId peer, const AdminRequest& request, EntryTime time,
@@ -82,8 +86,13 @@ class AdminProcessor {
   void hash_part(std::size_t index);
   void check_part(std::size_t index);
   void apply_part(std::size_t index);
+  void check_import_part(std::size_t index);
+  void check_import_result(std::size_t index);
+  void apply_import_part(std::size_t index);
   void prepare_market_open(std::size_t index);
 
+  void report_import_finding(std::size_t index, RequestStatus status, bool is_creation = false);
+  [[nodiscard]] bool is_new_account(AccountId account_id) const;
   void begin_phase(Step step);
   void admit_request();
   [[nodiscard]] bool answer_duplicate(NodeId peer, const CompletedRequest& request);

@@ -54,7 +54,12 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     return event.type == EventType::kAccountCreated ? complete_transfer(event, request, {}, state)
                                                     : kUnknownAccount;
   }
+  if (ledger->is_closed && event.type != EventType::kAccountKilled) {
+    return kAccountClosed;
+  }
   switch (event.type) {
+    case EventType::kAccountClosed:
+      return ledger->is_kill_confirmed() ? kOk : kAccountNotKilled;
     case EventType::kAccountCreated:
       return kAccountExists;
     case EventType::kDeposit:
@@ -182,7 +187,14 @@ RequestStatus complete_credential(StreamEvent& event, const AdminRequest& reques
   }
   const Login* login = state.get_reference_data().find_login(credential.username);
   if (login == nullptr) {
-    return request.kept_fields.mask == 0 ? kOk : kUnknownLogin;
+    return request.kept_fields.mask == 0 && request.removal == Removal::kNone ? kOk : kUnknownLogin;
+  }
+  if (login->is_deleted()) {
+    return request.is_new_login ? kLoginDeleted : kUnknownLogin;
+  }
+  if (request.removal != Removal::kNone) {
+    event.set_body(Credential{.username = credential.username, .is_enabled = false});
+    return kOk;
   }
   const auto keep_field = [&](std::uint8_t field, auto member) {
     if ((request.kept_fields.mask & field) != 0) {
@@ -196,15 +208,37 @@ RequestStatus complete_credential(StreamEvent& event, const AdminRequest& reques
   return request.is_new_login ? kLoginExists : kOk;
 }
 
-RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
+/// The login is disabled, so no session knows the old indexes.
+RequestStatus check_unbinding(const Login& login, AccountId account_id, Removal removal) {
+  if (std::ranges::count(login.account_ids, account_id) == 0) {
+    return kAccountNotBound;
+  }
+  if (login.account_ids.size() == 1) {
+    return kOnlyAccountOfLogin;
+  }
+  if (login.credential.is_enabled) {
+    return kLoginEnabled;
+  }
+  return login.account_ids.back() == account_id || removal == Removal::kRemoveAndRenumber
+             ? kOk
+             : kIndexesWouldChange;
+}
+
+RequestStatus complete_binding(StreamEvent& event, Removal removal, const ExchangeState& state) {
   auto binding = event.get_body<AccountBinding>();
   const Login* login = state.get_reference_data().find_login(binding.username);
-  if (login == nullptr) {
+  if (login == nullptr || login->is_deleted()) {
     return kUnknownLogin;
   }
   const auto ledger = state.find_ledger(binding.account_id);
   if (!ledger) {
     return kUnknownAccount;
+  }
+  if (removal != Removal::kNone) {
+    return check_unbinding(*login, binding.account_id, removal);
+  }
+  if (ledger->is_closed) {
+    return kAccountClosed;
   }
   if (!login->account_ids.empty() &&
       state.find_ledger(login->account_ids.front())->firm_id != ledger->firm_id) {
@@ -258,7 +292,7 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     case EventType::kCredentialChanged:
       return complete_credential(event, request, state);
     case EventType::kAccountBound:
-      return complete_binding(event, state);
+      return complete_binding(event, request.removal, state);
     case EventType::kMarketChanged:
       return complete_market_change(event, request, state);
     case EventType::kPositionLimitSet:
@@ -292,6 +326,7 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     case EventType::kSymbolRestricted:
     case EventType::kAccountKilled:
     case EventType::kAccountReinstated:
+    case EventType::kAccountClosed:
     case EventType::kMassCancelOrdered:
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
@@ -302,14 +337,6 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
   return kInvalidArgument;
 }
 
-Genesis make_accountless_genesis(const ExchangeState& state) {
-  const auto instruments = state.get_reference_data().get_instruments();
-  return {.generation = state.get_generation(),
-          .instruments = {instruments.begin(), instruments.end()},
-          .market = state.get_market(),
-          .engine_count = state.get_market().engine_count};
-}
-
 }  // namespace
 
 tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminRequest& request,
@@ -318,7 +345,8 @@ tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminReque
   if (requester == nullptr) {
     return tl::unexpected{kOperatorRevoked};
   }
-  if (request.reserved != decltype(request.reserved){}) {
+  if (request.reserved != decltype(request.reserved){} ||
+      request.removal > Removal::kRemoveAndRenumber) {
     return tl::unexpected{kInvalidArgument};
   }
   StreamEvent event = request.event;
@@ -335,24 +363,6 @@ bool is_repeated_start(const AdminRequest& request, const MarketState& market) {
   return is_unnamed_start(request) && market.unnamed_start_hour != CyclicHour{} &&
          get_hour_distance(market.unnamed_start_hour, request.request_hour) <=
              kDayStartRepeatWindow;
-}
-
-DryRun::DryRun(const ExchangeState& source)
-    : source_{source},
-      genesis_{make_accountless_genesis(source)},
-      copy_{genesis_, [](EventSpan) {}} {}
-
-RequestStatus DryRun::try_request(const AdminRequest& request) {
-  if (get_event_traits(request.event.type).origin != EventOrigin::kAdminBatch) {
-    return kInvalidArgument;
-  }
-  copy_.copy_subjects(source_, request);
-  const auto event = validate_admin_request(request, copy_);
-  if (!event) {
-    return event.error();
-  }
-  copy_.publish_event(*event);
-  return kOk;
 }
 
 }  // namespace kestrel

@@ -20,21 +20,4 @@ namespace kestrel {
 /// number. See AdminRequest::request_hour.
 [[nodiscard]] bool is_repeated_start(const AdminRequest& request, const MarketState& market);
 
-/// Tries the requests of a batch in order, on a copy of only what they name.
-class DryRun {
- public:
-  /// `source` must not change while this object is in use.
-  explicit DryRun(const ExchangeState& source);
-  DryRun(const DryRun&) = delete;
-  DryRun& operator=(const DryRun&) = delete;
-
-  /// Returns the status that `request` would get after the earlier ones had applied.
-  [[nodiscard]] RequestStatus try_request(const AdminRequest& request);
-
- private:
-  const ExchangeState& source_;
-  Genesis genesis_;
-  ExchangeState copy_;
-};
-
 }  // namespace kestrel

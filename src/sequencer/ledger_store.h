@@ -67,6 +67,7 @@ class LedgerStore {
   [[nodiscard]] AccountId get_account_id(AccountIndex index) const {
     return ledgers_[index].account_id;
   }
+  [[nodiscard]] FirmId get_firm_id(AccountIndex index) const { return firm_ids_[index]; }
   [[nodiscard]] Money get_balance(AccountIndex index) const { return ledgers_[index].balance; }
   [[nodiscard]] AccountIndex get_count() const { return heads_.size(); }
   /// Returns this generation's counts, ascending by account.

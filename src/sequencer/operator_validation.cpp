@@ -25,7 +25,8 @@ struct FirmScope {
   }
 
   [[nodiscard]] RequestStatus check_account_event(const StreamEvent& event) const {
-    if (event.type == EventType::kAccountCreated || event.type == EventType::kFirmAssigned) {
+    if (event.type == EventType::kAccountCreated || event.type == EventType::kFirmAssigned ||
+        event.type == EventType::kAccountClosed) {
       return kVenueOnly;
     }
     if (check_account(event.account_id) != kOk) {

@@ -10,8 +10,6 @@ namespace {
 
 using enum RequestStatus;
 
-__extension__ using CreditSum = __int128;  // In the units of Money.
-
 bool is_valid_amount(Money amount) { return amount >= Money{} && amount <= kMaxBalance; }
 
 Money compute_credit(const AccountLedger& ledger, const ExchangeState& state) {
@@ -129,6 +127,9 @@ RequestStatus check_credit_move(const StreamEvent& event, const ExchangeState& s
   if (!recipient || recipient->account_id == donor.account_id) {
     return recipient ? kInvalidArgument : kUnknownAccount;
   }
+  if (recipient->is_closed) {
+    return kAccountClosed;
+  }
   if (recipient->firm_id != donor.firm_id) {
     return kFirmMismatch;
   }
@@ -173,6 +174,9 @@ RequestStatus complete_next_balance(StreamEvent& event, const ExchangeState& sta
   const auto ledger = state.find_ledger(next.account_id);
   if (!ledger) {
     return kUnknownAccount;
+  }
+  if (ledger->is_closed) {
+    return kAccountClosed;
   }
   if (!is_valid_amount(next.amount)) {
     return kInvalidArgument;

@@ -9,6 +9,8 @@
 
 namespace kestrel {
 
+__extension__ using CreditSum = __int128;  // In the units of Money.
+
 /// For kAccountCreated, kDeposit and kWithdrawal. Only the first has an empty `ledger`.
 [[nodiscard]] RequestStatus complete_transfer(StreamEvent& event, const AdminRequest& request,
                                               const AccountLedger& ledger,

@@ -42,6 +42,9 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kAccountReinstated:
       ledger.is_killed = false;
       break;
+    case EventType::kAccountClosed:
+      ledger.is_closed = true;
+      break;
     case EventType::kAccountCreated:
       ledger.firm_id = event.get_body<AccountOpening>().firm_id;
       [[fallthrough]];
@@ -104,7 +107,8 @@ AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation
                        .is_killed = account.is_killed,
                        .limits = account.limits,
                        .epoch = Epoch{get_generation_base(generation) + 1},
-                       .firm_id = account.firm_id};
+                       .firm_id = account.firm_id,
+                       .is_closed = account.is_closed};
   // The generation's counters start at 0, so this makes the day's position `net_filled`.
   ledger.carried_position -= account.net_filled;
   for (const InstrumentId instrument_id : account.restricted_instruments) {

@@ -32,10 +32,10 @@ struct AccountLedger {
   /// The buys less the sells that precede this day, counted from the generation's start.
   MoneyCounter carried_position;
   FirmId firm_id = kDefaultFirm;
-  Flag is_kill_pending = false;  // `is_killed` is set, but an engine may still accept its orders.
-  Flag is_killed_by_firm =
-      false;  // Only its firm's operators have killed it, so they may reinstate it.
-  std::array<std::uint8_t, 2> padding{};
+  Flag is_kill_pending = false;    // `is_killed` is set, but an engine may still accept its orders.
+  Flag is_killed_by_firm = false;  // Only its firm's operators have killed it.
+  Flag is_closed = false;          // It stays killed, and takes no other action.
+  std::uint8_t padding = 0;
   BreakCount break_count = 0;
 
   bool operator==(const AccountLedger&) const = default;

@@ -56,6 +56,7 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kSymbolRestricted:
     case EventType::kAccountKilled:
     case EventType::kAccountReinstated:
+    case EventType::kAccountClosed:
     case EventType::kMassCancelOrdered:
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
@@ -127,6 +128,7 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kSymbolRestricted:
     case EventType::kAccountKilled:
     case EventType::kAccountReinstated:
+    case EventType::kAccountClosed:
     case EventType::kMassCancelOrdered:
     case EventType::kFilledReset:
     case EventType::kKillConfirmed:
@@ -168,6 +170,9 @@ void ReferenceData::bind_account(const AccountBinding& binding) {
   const std::size_t index = binding.user_ref_index;
   account_ids.resize(std::max(account_ids.size(), index + 1), kNoAccount);
   account_ids[index] = binding.account_id;
+  while (!account_ids.empty() && account_ids.back() == kNoAccount) {
+    account_ids.pop_back();
+  }
 }
 
 }  // namespace kestrel

@@ -26,8 +26,8 @@ struct ActionTimeReply {
   LogTime time;  // Of the ActionClock.
 };
 
-/// A whole batch of one request. It gets kSuperseded if an action with a later `issue_time` has
-/// changed one of its settings.
+/// A whole batch of one request, or the last request of an import. It gets kSuperseded if an action
+/// with a later `issue_time` has changed one of its settings.
 ///
 /// For a kill or the end of a day, the final AdminReply::sequence is that of the kKillConfirmed or
 /// the closed market, which follows every trade that the action allows.
@@ -39,6 +39,17 @@ struct OrderedAdminRequest {
   /// When its caller issued it, by ActionTimeReply::time. The default stands for its commit.
   LogTime issue_time = LogTime::max();
   AdminRequest request;
+};
+
+/// One for each request of an import that is invalid or changes something. They precede its first
+/// AdminReply, but not that of a duplicate.
+struct ImportFinding {
+  MessageType type = MessageType::kImportFinding;
+  RequestStatus status{};
+  Flag is_creation = false;  // With kOk: the account, firm or login is new.
+  std::uint8_t padding = 0;
+  std::uint32_t index = 0;  // Within the batch.
+  RequestId request_id{};
 };
 
 /// Identifies one attempt of a kill, by the fields of its AdminRequest.

@@ -112,6 +112,8 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
       return visitor(EventDefinition<BalanceChange>{{"balance_set", kAccount, kControl, kAdmin}});
     case EventType::kExposureModeSet:
       return visitor(EventDefinition<ExposureMode>{{"mode_set", kAccount, kControl, kAdmin}});
+    case EventType::kAccountClosed:
+      return visitor(EventDefinition<NoBody>{{"account_closed", kAccount, kNone, kAdmin}});
     case EventType::kFirmAssigned:
       return visitor(EventDefinition<FirmAssignment>{{"firm_assigned", kAccount, kNone, kAdmin}});
     case EventType::kSettingLinked:

@@ -56,7 +56,7 @@ using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryS
                                     PagedFenceReply, RestatementEnd, BrokenExecution>;
 using SequencerToGateway = MessageList<ConditionalLoginReply, AcquireReply, TokenAcquireReply,
                                        WithdrawalRequest, AdminReply>;
-using SequencerToAdmin = MessageList<AdminReply, ActionTimeReply>;
+using SequencerToAdmin = MessageList<AdminReply, ActionTimeReply, ImportFinding>;
 
 /// Returns the messages that a group of the role `receiver` takes from `sender`.
 [[nodiscard]] const MessageSizes& get_input_sizes(Role sender, Role receiver);

@@ -76,6 +76,7 @@ enum class MessageType : std::uint8_t {
   kStatusReport = 72,
   kUsageReport = 88,      // Engine to sequencer.
   kFirmControl = 89,      // Sequencer to engine.
+  kImportFinding = 90,    // Sequencer to admin node.
   kBreakReport = 96,      // Engine to sequencer.
   kBrokenExecution = 97,  // Engine to gateway.
   kOrderLabel = 102,      // Gateway to engine.

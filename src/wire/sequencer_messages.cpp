@@ -97,6 +97,20 @@ const char* describe_status(RequestStatus status) {
       return "the match is broken already";
     case RequestStatus::kDefaultFirmLimit:
       return "the default firm cannot have a limit; move its accounts to a named firm";
+    case RequestStatus::kAccountClosed:
+      return "the account is closed";
+    case RequestStatus::kAccountNotKilled:
+      return "the account has no confirmed kill; run `account kill` first";
+    case RequestStatus::kLoginEnabled:
+      return "the login is enabled; end its sessions first with `login update --enabled false`";
+    case RequestStatus::kLoginDeleted:
+      return "the username is that of a deleted login, and cannot be used again";
+    case RequestStatus::kAccountNotBound:
+      return "the login does not have the account";
+    case RequestStatus::kOnlyAccountOfLogin:
+      return "it is the login's only account; run `login delete` instead";
+    case RequestStatus::kIndexesWouldChange:
+      return "each later account's UserRefIdx would decrease by 1; pass --renumber to accept that";
     case RequestStatus::kUnknownOperator:
       return "the operator does not exist";
     case RequestStatus::kOperatorExists:

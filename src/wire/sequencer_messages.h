@@ -178,10 +178,17 @@ struct KeptFields {
 };
 
 /// Bounds the memory of a batch, and the time for which it delays trade reports.
-inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
+inline constexpr std::size_t kMaxAdminBatchSize = 400'000;
 
 /// Half the period of a daily job, so that a run counts for the nearer of two days.
 inline constexpr std::chrono::hours kDayStartRepeatWindow{12};
+
+/// See sequencer/import_validation.h.
+enum class ImportMode : std::uint8_t { kNone, kCreate, kUpdate };
+
+/// Turns a kCredentialChanged into the deletion of its login, and a kAccountBound into an
+/// unbinding.
+enum class Removal : std::uint8_t { kNone, kRemove, kRemoveAndRenumber };
 
 /// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
 /// final for the request's id: a duplicate gets the original status and sequence.
@@ -206,7 +213,10 @@ struct AdminRequest {
   CyclicHour request_hour{};
   RequestId request_id{};
   OperatorId operator_id{};  // Who asked. It is not hashed, so any operator can retry an id.
-  std::array<std::uint8_t, 12> reserved{};  // The sequencer refuses any value but 0.
+  ImportMode import_mode{};  // Equal in all requests of a batch, as is `is_dry_run`.
+  Flag is_dry_run = false;   // Of an import: changes nothing, and stores no outcome.
+  Removal removal{};
+  std::array<std::uint8_t, 9> reserved{};  // The sequencer refuses any value but 0.
   RequestedEvent event;
   // CompletedRequest::request_hash covers no field below, as in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.

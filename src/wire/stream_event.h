@@ -31,6 +31,7 @@ enum class EventType : std::uint8_t {
   kExposureModeSet = 17,
   kFirmAssigned = 24,
   kSettingLinked = 25,
+  kAccountClosed = 26,
   kTradeBroken = 32,
   // Reference data: `account_id` is kNoAccount.
   kInstrumentChanged = 64,
@@ -175,7 +176,14 @@ enum class FirmAction : std::uint8_t {
 struct FirmChange {
   Firm firm;
   FirmAction action{};
-  std::array<std::uint8_t, 7> padding{};
+  Flag is_imported = false;  // A journal's tail applies it only with the rest of its import.
+  std::array<std::uint8_t, 6> padding{};
+};
+
+/// Extends the body of kExposureModeSet.
+struct ModeChange {
+  ExposureMode mode{};
+  Flag is_imported = false;  // As in FirmChange.
 };
 
 struct SymbolRestriction {
@@ -189,6 +197,7 @@ struct MassCancelOrder {
 };
 
 /// Sets a login's account at `user_ref_index`, which is at most its current account count.
+/// kNoAccount removes the last one.
 struct AccountBinding {
   Username username{};
   std::uint16_t user_ref_index = 0;

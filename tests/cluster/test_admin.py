@@ -158,13 +158,13 @@ def test_import_accepts_a_spreadsheet_file_and_applies_once(desk, tmp_path):
 
 def test_failed_import_names_the_cell_and_changes_nothing(desk, tmp_path):
     path = tmp_path / "rows.csv"
-    oversized_rows = "".join(f"{1000 + index},1\n" for index in range(100_001))
+    oversized_rows = "".join(f"{1000 + index},1\n" for index in range(400_001))
     for group, text, code, message in [
         ("account", "account_id,balance\n201,1\n202,x\n", "invalid_argument",
          "row 3, column balance"),
         ("account", "account_id,balance,max_open_orders\n201,1,5\n\n7,1,\n", "already_exists",
          "row 4, column account_id"),
-        ("account", "account_id,balance\n" + oversized_rows, "invalid_argument", "row 100002"),
+        ("account", "account_id,balance\n" + oversized_rows, "invalid_argument", "row 400002"),
         ("account", "", "invalid_argument", "missing column"),
         ("instrument", "symbol,tick_size,reference_price\nNEW,1,50\nSYM001,1,50\n",
          "already_exists", "row 3, column symbol"),

@@ -24,8 +24,8 @@ PERMISSIONS = {
         "firm set-limit", "firm set-warning", "firm move-credit", "firm suspend", "firm kill",
         "firm reinstate"},
     ("risk", False): {"instrument set-limits", "instrument halt", "market halt"},
-    ("admin", True): {"login update", "login reset-password", "login bind", "operator revoke",
-                      "operator list"},
+    ("admin", True): {"login update", "login reset-password", "login bind", "login unbind",
+                      "login delete", "operator revoke", "operator list"},
 }
 # Valid values for the required parameters that name no subject.
 OTHER_VALUES = {"amount": "1", "mode": "net", "symbol": "SYM000", "limit": 100, "percent": 50,

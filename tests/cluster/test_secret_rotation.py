@@ -37,8 +37,9 @@ def test_rotation_under_load_loses_nothing_and_ends_the_old_value(cluster, desk,
                 assert cluster.gateways[0].send_request("GET", "/stalls", token=token)[0] == 200
         take_step(cluster, name, "retire")
     assert old_value not in (cluster.directory / "secrets.toml").read_text()
+    retired_token = old_tokens[name == "admin_token"]
     for node in cluster.nodes.values():
-        assert node.send_request("GET", "/stalls", token=old_tokens[name == "admin_token"])[0] == 401
+        assert node.send_request("GET", "/stalls", token=retired_token)[0] == 401
         assert node.fetch_metric("packets_unauthenticated_total") == 0
     operator.run_command("account kill 1")
 

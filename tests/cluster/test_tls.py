@@ -81,15 +81,16 @@ def test_tls_port_serves_only_the_api_and_only_by_tls_1_3(cluster, tls_context):
         fetch_path(cluster, tls_context, "/")
 
 
-def test_new_certificate_applies_without_a_restart_and_an_invalid_one_does_not(cluster, tls_context):
+def test_new_certificate_applies_at_once_and_an_invalid_one_does_not(cluster, tls_context):
     new_context = write_certificate(cluster)
     assert fetch_path(cluster, new_context, "/health")[0] == 200
     (cluster.directory / "tls.key").write_text("no key")
     assert fetch_path(cluster, new_context, "/health")[0] == 200
     cluster.nodes["admin-0"].wait_for_log_message("kept the previous TLS certificate")
-    result = run_program(BUILD_DIRECTORY / "kestrel-fix", "--gateways", cluster.gateway_addresses[0],
-                         "--state-directory=fix", "--port=0", "--tls-certificate=tls.crt",
-                         "--tls-key=tls.key", cwd=cluster.directory, expected_exit_code=1)
+    result = run_program(BUILD_DIRECTORY / "kestrel-fix", "--gateways",
+                         cluster.gateway_addresses[0], "--state-directory=fix", "--port=0",
+                         "--tls-certificate=tls.crt", "--tls-key=tls.key", cwd=cluster.directory,
+                         expected_exit_code=1)
     assert "cannot load tls.key" in result.stderr
 
 

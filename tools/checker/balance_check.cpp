@@ -95,6 +95,7 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kLimitsChanged:
     case EventType::kSymbolRestricted:
     case EventType::kAccountReinstated:
+    case EventType::kAccountClosed:
     case EventType::kMassCancelOrdered:
     case EventType::kKillConfirmed:
     case EventType::kLoginDisabled:

@@ -81,6 +81,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
       kill_end_sequence_ = kMaxSequence;
       break;
     case EventType::kAccountReinstated:
+    case EventType::kAccountClosed:
       kill_end_sequence_ = event.sequence;
       break;
     case EventType::kMassCancelOrdered:

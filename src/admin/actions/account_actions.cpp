@@ -1,6 +1,5 @@
-#include "admin/actions/import_file.h"
+#include "admin/api/call.h"
 #include "admin/api/handlers.h"
-#include "config/reference_csv.h"
 
 namespace kestrel::admin {
 namespace {
@@ -86,27 +85,9 @@ ApiResult<Json> create_account(Call& call) {
   return submit_event(call, make_event(EventType::kAccountCreated, call.get_account_id(), opening));
 }
 
-ApiResult<Json> import_accounts(Call& call) {
-  ImportFile file{call};
-  const auto accounts = load_accounts(file.make_source(), file.make_row_recorder());
-  if (!accounts) {
-    return make_api_error(kInvalidArgument, "{}", accounts.error().message);
-  }
-  std::vector<AdminRequest> batch;
-  for (const GenesisAccount& account : *accounts) {
-    batch.push_back({.event = make_event(EventType::kAccountCreated, account.id,
-                                         Transfer{.amount = account.balance})});
-    if (account.limits != AccountLimits{}) {
-      batch.push_back({.event = make_event(EventType::kLimitsChanged, account.id, account.limits)});
-    }
-  }
-  const auto format_subject = [file, rows = *accounts](std::size_t, const AdminRequest& request) {
-    const auto account = std::ranges::find(rows, request.event.account_id, &GenesisAccount::id);
-    return file.format_location(account - rows.begin(), "account_id");
-  };
-  return call.submit_batch(std::move(batch), format_subject).map([&](Json result) {
-    return file.add_summary(std::move(result));
-  });
+ApiResult<Json> close_account(Call& call) {
+  return submit_event(call,
+                      {.account_id = call.get_account_id(), .type = EventType::kAccountClosed});
 }
 
 ApiResult<Json> deposit_amount(Call& call) { return submit_transfer(call, EventType::kDeposit); }

@@ -28,7 +28,7 @@ ApiResult<Json> ActionAttempt::poll_result() {
 
 // Without the parameter, the action counts as issued when this node received it.
 bool ActionAttempt::resolve_issue_time() {
-  if (call_ && endpoint_.kind == EndpointKind::kSetting) {
+  if (call_ && endpoint_.is_ordered(call_->find_value<bool>("update").value_or(false))) {
     ClusterAccess& cluster = call_->get_cluster();
     const auto text = call_->find_value<std::string>("issue_time");
     if (!text && !issue_time_query_) {
@@ -67,10 +67,12 @@ bool ActionAttempt::record_attempt() {
     if (endpoint_.is_kill_switch()) {
       key_.date = {};  // A kill is never refused as expired, so its id must never expire.
     }
-    if (!submission_.batch.empty()) {
+    // Otherwise the sequencer stores no outcome.
+    if (!submission_.batch.empty() && !submission_.batch.front().is_dry_run) {
       set_attempt_identity(record_, key_, submission_.batch);
     }
     set_account_ranges(record_, submission_.batch);
+    remove_secret_request_id(record_, submission_.batch);
     append_record(&ActionAttempt::check_attempt_record);
     if (endpoint_.is_kill_switch()) {
       begin_submission();
@@ -121,6 +123,9 @@ bool ActionAttempt::check_reply() {
     }
     return false;
   }
+  if (reply && submission_.apply_findings) {
+    result_ = submission_.apply_findings(std::move(result_), reply_->get_findings());
+  }
   record_outcome();
   return true;
 }
@@ -140,7 +145,7 @@ bool ActionAttempt::check_outcome_record() {
     result_ =
         make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
   }
-  if (result_ && submission_.check_completion != nullptr) {
+  if (result_ && submission_.check_completion) {
     deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
     step_ = &ActionAttempt::check_completion;
   }

@@ -1,5 +1,4 @@
-#include <sodium.h>
-
+#include "admin/actions/login_password.h"
 #include "admin/actions/request_id.h"
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
@@ -8,20 +7,6 @@
 
 namespace kestrel::admin {
 namespace {
-
-/// A keyed hash of the request id, so that a retry at any admin node returns the same password.
-/// Earlier releases included the admin token, which can change between two attempts.
-Password derive_password(const Call& call, const Username& username, bool is_of_earlier_release) {
-  const Deployment& deployment = call.get_cluster().get_initial_deployment();
-  const SecretKey& key = deployment.cluster.password_key;
-  const std::string token = is_of_earlier_release ? deployment.admin_token : "";
-  const std::string input = fmt::format("password {} {} {}", token, trim_text(username),
-                                        call.get_value<std::string>("request_id"));
-  SecretKey hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(input.data()),
-                     input.size(), key.data(), key.size());
-  return make_password(hash);
-}
 
 void append_bindings(const Call& call, std::vector<AdminRequest>& batch) {
   for (const AccountId account_id :
@@ -124,11 +109,27 @@ ApiResult<Json> bind_accounts(Call& call) {
   return submit_login_batch(call, batch);
 }
 
+ApiResult<Json> unbind_account(Call& call) {
+  const AccountBinding binding{.username = call.get_value<Username>("username"),
+                               .account_id = call.get_account_id()};
+  const bool renumbers = call.find_value<bool>("renumber").value_or(false);
+  return submit_login_batch(call,
+                            {{.removal = renumbers ? Removal::kRemoveAndRenumber : Removal::kRemove,
+                              .event = make_event(EventType::kAccountBound, kNoAccount, binding)}});
+}
+
+ApiResult<Json> delete_login(Call& call) {
+  const Credential credential{call.get_value<Username>("username")};
+  return submit_login_batch(
+      call, {{.removal = Removal::kRemove,
+              .event = make_event(EventType::kCredentialChanged, kNoAccount, credential)}});
+}
+
 ApiResult<Json> show_login(Call& call) {
   const auto username = call.get_value<Username>("username");
   ApiResult<Json> result = make_unknown_login_error(username);
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    if (const Login* login = data.find_login(username)) {
+    if (const Login* login = data.find_login(username); login && !login->is_deleted()) {
       result = describe_login(*login);
     }
   }));
@@ -145,7 +146,8 @@ ApiResult<Json> list_logins(Call& call) {
   Json logins = Json::array();
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
     for (const auto& [username, login] : data.get_logins()) {
-      if ((!account_id || std::ranges::count(login.account_ids, *account_id) != 0) &&
+      if (!login.is_deleted() &&
+          (!account_id || std::ranges::count(login.account_ids, *account_id) != 0) &&
           (!*members || (*members)->has_login(login))) {
         logins.push_back(describe_login(login));
       }

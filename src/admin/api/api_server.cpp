@@ -146,6 +146,10 @@ HttpResponse make_response(OrderPage page) {
   return response;
 }
 
+HttpResponse make_response(CsvFile file) {
+  return {.body = std::move(file.text), .headers = {{"Content-Type", "text/csv"}}};
+}
+
 HttpResponse make_response(const ApiError& error) {
   static_assert(kDeferred.http_status == HttpResponse::kDeferredStatus);
   Json body{{"error", error.message}};

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "config/names.h"
 #include "config/reference_csv.h"
 #include "core/decimal.h"
 
@@ -70,26 +71,10 @@ struct ValueReader {
     return parse_symbol(text).map([&](Symbol symbol) { result = symbol; });
   }
   Result<> operator()(Username& result) const {
-    const auto username = pad_text<Username>(text);
-    if (!username ||
-        !std::ranges::all_of(text, [](unsigned char byte) { return std::isalnum(byte); })) {
-      return make_error("\"{}\" is not 1 to {} letters or digits", text, result.size());
-    }
-    std::ranges::transform(*username, result.begin(),
-                           [](unsigned char byte) { return std::toupper(byte); });
-    return {};
+    return parse_username(text).map([&](Username username) { result = username; });
   }
   Result<> operator()(FirmName& result) const {  // Also for an OperatorName.
-    const auto name = pad_text<FirmName>(text);
-    const auto is_valid = [](unsigned char byte) {
-      return std::isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
-    };
-    if (!name || !std::ranges::all_of(text, is_valid)) {
-      return make_error("\"{}\" is not 1 to {} letters, digits, hyphens, underscores or periods",
-                        text, result.size());
-    }
-    result = *name;
-    return {};
+    return parse_firm_name(text).map([&](FirmName name) { result = name; });
   }
   Result<> operator()(ChoiceIndex& result) const {
     const auto choice = std::ranges::find(choices, text);

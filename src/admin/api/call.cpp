@@ -3,6 +3,20 @@
 namespace kestrel::admin {
 namespace {
 
+std::string_view describe_capacity(EventType type) {
+  static_assert(kMaxRestrictedInstruments == 32 && kMaxAccountsPerLogin == 256);
+  if (type == EventType::kSymbolRestricted) {
+    return "the account has the maximum of 32 restricted symbols";
+  }
+  if (type == EventType::kAccountBound) {
+    return "the login has the maximum of 256 accounts";
+  }
+  return type == EventType::kFirmChanged ? "the exchange has the maximum of 65,535 firms"
+                                         : "the exchange has the maximum of 65,535 instruments";
+}
+
+}  // namespace
+
 ErrorKind get_error_kind(RequestStatus status) {
   constexpr int kConflict = 409;
   switch (status) {
@@ -22,6 +36,11 @@ ErrorKind get_error_kind(RequestStatus status) {
       return {kConflict, "firm_limit_exceeded"};
     case RequestStatus::kFirmMismatch:
       return {kConflict, "firm_mismatch"};
+    case RequestStatus::kAccountClosed:
+      return {kConflict, "account_closed"};
+    case RequestStatus::kAccountNotKilled:
+    case RequestStatus::kLoginEnabled:
+      return {kConflict, "still_active"};
     case RequestStatus::kFirmBlocked:
       return {kConflict, "firm_blocked"};
     case RequestStatus::kUnknownOperator:
@@ -37,6 +56,7 @@ ErrorKind get_error_kind(RequestStatus status) {
     case RequestStatus::kAccountExists:
     case RequestStatus::kInstrumentExists:
     case RequestStatus::kLoginExists:
+    case RequestStatus::kLoginDeleted:
     case RequestStatus::kAccountAlreadyBound:
       return {kConflict, "already_exists"};
     case RequestStatus::kAccountKilled:  // Only as an outcome that the first release stored.
@@ -70,10 +90,20 @@ std::string_view describe_refusal_cause(RequestStatus status, const AdminRequest
     return "gross mode counts all fills of the day, which could exceed the firm's limit; it needs "
            "a killed account or an ended day, and `filled` within that limit";
   }
+  if (status == RequestStatus::kFirmMismatch && request.event.type == EventType::kFirmAssigned) {
+    return "the account shares a login with one that would be in another firm";
+  }
+  if (status == RequestStatus::kCapacityExceeded) {
+    return describe_capacity(request.event.type);
+  }
+  if (request.import_mode == ImportMode::kCreate && status == RequestStatus::kFirmExists) {
+    return "the firm has another limit; --update changes it";
+  }
+  if (request.import_mode == ImportMode::kUpdate && status == RequestStatus::kUnknownAccount) {
+    return "the account does not exist, and a new one needs a balance";
+  }
   return describe_status(status);
 }
-
-}  // namespace
 
 ApiError Submission::describe_refusal(const AdminReply& reply) const {
   return {

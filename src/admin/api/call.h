@@ -16,15 +16,23 @@ struct Submission {
   /// Names the request at an index of `batch`, for the error message.
   using SubjectFormatter = std::function<std::string(std::size_t index, const AdminRequest&)>;
   /// Returns whether an applied action has had its whole effect, and may add to its `result`.
-  using CompletionCheck = ApiResult<bool> (*)(Call& call, Json& result);
+  using CompletionCheck = std::function<ApiResult<bool>(Call& call, Json& result)>;
+  /// Completes or replaces the `result` that the sequencer's final reply has given an import.
+  using FindingHandler =
+      std::function<ApiResult<Json>(ApiResult<Json> result, std::span<const ImportFinding>)>;
 
   std::vector<AdminRequest> batch;
   SubjectFormatter format_subject;  // It outlives the handler.
   bool has_next_variant = false;    // See Call::select_variant.
-  CompletionCheck check_completion = nullptr;
+  CompletionCheck check_completion;
+  FindingHandler apply_findings;
 
   [[nodiscard]] ApiError describe_refusal(const AdminReply& reply) const;
 };
+
+[[nodiscard]] ErrorKind get_error_kind(RequestStatus status);
+[[nodiscard]] std::string_view describe_refusal_cause(RequestStatus status,
+                                                      const AdminRequest& request);
 
 /// One API request, as its handler sees it.
 class Call : public Arguments {
@@ -61,7 +69,12 @@ class Call : public Arguments {
   [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,
                                                const std::string& subject);
   /// Delays the answer, after the audit record has the outcome, until `check` returns true.
-  void await_completion(Submission::CompletionCheck check) { submission_.check_completion = check; }
+  void await_completion(Submission::CompletionCheck check) {
+    submission_.check_completion = std::move(check);
+  }
+  void set_finding_handler(Submission::FindingHandler handler) {
+    submission_.apply_findings = std::move(handler);
+  }
   /// For a batch that depends on more than the arguments, and so can differ from the one with which
   /// an earlier attempt used the request id. Returns 0 in the handler's first run. After each
   /// kRequestIdConflict it runs again and gets the next index, up to `variant_count` - 1.

@@ -34,6 +34,10 @@ inline constexpr const char* kCursorHeader = "Kestrel-Cursor";
 inline constexpr const char* kAtEndHeader = "Kestrel-At-End";
 inline constexpr const char* kWarningHeader = "Kestrel-Warning";
 
+struct CsvFile {
+  std::string text;
+};
+
 inline constexpr std::size_t kMaxUploadBytes = 16 << 20;
 
 enum class EndpointKind : std::uint8_t {
@@ -48,18 +52,23 @@ struct Endpoint {
   using JsonHandler = ApiResult<Json> (*)(Call&);
   using PageHandler = ApiResult<TradePage> (*)(Call&);
   using OrderPageHandler = ApiResult<OrderPage> (*)(Call&);
+  using FileHandler = ApiResult<CsvFile> (*)(Call&);
 
   std::string name;
   const char* help = "";
   EndpointKind kind{};
   Permission permission;
-  std::variant<JsonHandler, PageHandler, OrderPageHandler> handler;
+  std::variant<JsonHandler, PageHandler, OrderPageHandler, FileHandler> handler;
   std::vector<Parameter> parameters;
   std::string group_name;
 
   [[nodiscard]] std::string get_command() const { return group_name + " " + name; }
   [[nodiscard]] std::string get_path() const {
     return fmt::format("/api/v1/{}/{}", group_name, name);
+  }
+  /// Returns whether a call is ordered by its issue time. An import is if it has the flag "update".
+  [[nodiscard]] bool is_ordered(bool is_update = false) const {
+    return kind == EndpointKind::kSetting || (kind == EndpointKind::kUpload && is_update);
   }
   /// A kill switch has its own threads, and waits neither for a disk nor for a slow admin node.
   [[nodiscard]] bool is_kill_switch() const { return name == "kill"; }

@@ -8,7 +8,7 @@ namespace kestrel::admin {
 
 // account_actions.cpp
 ApiResult<Json> create_account(Call& call);
-ApiResult<Json> import_accounts(Call& call);
+ApiResult<Json> close_account(Call& call);
 ApiResult<Json> deposit_amount(Call& call);
 ApiResult<Json> withdraw_amount(Call& call);
 ApiResult<Json> set_limits(Call& call);
@@ -22,6 +22,15 @@ ApiResult<Json> unrestrict_symbol(Call& call);
 ApiResult<Json> kill_account(Call& call);
 ApiResult<Json> reinstate_account(Call& call);
 ApiResult<Json> cancel_orders(Call& call);
+
+// account_import.cpp
+ApiResult<Json> import_accounts(Call& call);
+
+// account_export.cpp
+ApiResult<CsvFile> export_accounts(Call& call);
+
+// session_list.cpp
+ApiResult<Json> list_sessions(Call& call);
 
 // account_queries.cpp
 ApiResult<Json> show_account(Call& call);
@@ -51,6 +60,8 @@ ApiResult<Json> create_login(Call& call);
 ApiResult<Json> update_login(Call& call);
 ApiResult<Json> reset_password(Call& call);
 ApiResult<Json> bind_accounts(Call& call);
+ApiResult<Json> unbind_account(Call& call);
+ApiResult<Json> delete_login(Call& call);
 ApiResult<Json> show_login(Call& call);
 ApiResult<Json> list_logins(Call& call);
 

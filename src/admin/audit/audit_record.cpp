@@ -32,7 +32,7 @@ std::optional<AttemptIdentity> find_attempt_identity(const Json& record) {
 void set_account_ranges(Json& record, std::span<const AdminRequest> batch) {
   std::vector<std::uint64_t> account_ids;
   for (const AdminRequest& request : batch) {
-    if (request.event.type == EventType::kAccountCreated) {
+    if (request.event.account_id != kNoAccount) {
       account_ids.push_back(to_underlying(request.event.account_id));
     }
   }
@@ -40,6 +40,7 @@ void set_account_ranges(Json& record, std::span<const AdminRequest> batch) {
     return;
   }
   std::ranges::sort(account_ids);
+  account_ids.erase(std::unique(account_ids.begin(), account_ids.end()), account_ids.end());
   std::string text;
   for (auto id = account_ids.begin(); id != account_ids.end(); ++id) {
     const std::uint64_t first_id = *id;
@@ -65,7 +66,9 @@ bool is_in_account_ranges(const Json& record, std::uint64_t account_id) {
 
 void add_outcome(Json& record, const ApiResult<Json>& result) {
   constexpr std::size_t kMaxErrorBytes = 8192;
-  if (result) {
+  if (result && result->value("dry_run", false)) {
+    record["outcome"] = "dry_run";
+  } else if (result) {
     record["outcome"] = result->at("duplicate").get<bool>() ? "duplicate" : "applied";
     record["sequence"] = result->at("sequence");
     record["error"] = nullptr;
@@ -90,9 +93,14 @@ bool add_stored_outcome(Json& record, const CompletedRequest& outcome) {
   return true;
 }
 
-void remove_secret_request_id(Json& record) {
-  if (record["action"] == "login create" || record["action"] == "login reset-password" ||
-      record["action"] == "operator create" || record["action"] == "operator reset-token") {
+void remove_secret_request_id(Json& record, std::span<const AdminRequest> batch) {
+  const auto imports_login = [](const AdminRequest& request) {
+    return request.import_mode != ImportMode::kNone &&
+           request.event.type == EventType::kCredentialChanged;
+  };
+  if (std::ranges::any_of(batch, imports_login) || record["action"] == "login create" ||
+      record["action"] == "login reset-password" || record["action"] == "operator create" ||
+      record["action"] == "operator reset-token") {
     record["request_id"] = nullptr;
   }
 }

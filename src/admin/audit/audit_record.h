@@ -25,7 +25,7 @@ void set_attempt_identity(Json& record, const RequestKey& key, std::span<const A
 /// so that parsing 100,000 ids allocates once.
 inline constexpr const char* kAccountRangesKey = "account_ranges";
 
-/// Sets kAccountRangesKey to the accounts that `batch` creates, unless `record` has an account id.
+/// Sets kAccountRangesKey to the accounts that `batch` names, unless `record` has an account id.
 void set_account_ranges(Json& record, std::span<const AdminRequest> batch);
 [[nodiscard]] bool is_in_account_ranges(const Json& record, std::uint64_t account_id);
 
@@ -37,6 +37,6 @@ void add_outcome(Json& record, const ApiResult<Json>& result);
 
 /// A repeat of an action that sets a password or a token returns it, so only its "request_key" is
 /// recorded.
-void remove_secret_request_id(Json& record);
+void remove_secret_request_id(Json& record, std::span<const AdminRequest> batch = {});
 
 }  // namespace kestrel::admin

@@ -82,7 +82,8 @@ Result<HttpResponse> ApiClient::call_endpoint(const Endpoint& endpoint, const Js
                       endpoint.is_kill_switch() ? kKillSwitchHedgeDelay : Duration::max());
 }
 
-Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, Json& values) {
+Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, Json& values,
+                                                      const std::string& upload) {
   constexpr double kMinTimeoutSeconds = 0.1;
   const ClockReading issue_instant = read_clocks();
   ApiClient client = *this;  // All requests share the timeout.
@@ -109,7 +110,7 @@ Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, 
         std::max(kMinTimeoutSeconds,
                  options_.timeout_seconds - to_seconds(now.monotonic - issue_instant.monotonic));
   }
-  return client.call_endpoint(endpoint, values);
+  return client.call_endpoint(endpoint, values, upload);
 }
 
 Result<std::string> ApiClient::find_console_url() {

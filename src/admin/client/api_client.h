@@ -24,9 +24,10 @@ class ApiClient {
   [[nodiscard]] Result<HttpResponse> call_endpoint(const Endpoint& endpoint, const Json& values,
                                                    const std::string& upload = {});
 
-  /// As call_endpoint, for EndpointKind::kSetting. Unless `values` has an issue_time, first adds
+  /// As call_endpoint, for an ordered endpoint. Unless `values` has an issue_time, first adds
   /// that of this call, so that no retry undoes a later action. For one thread at a time.
-  [[nodiscard]] Result<HttpResponse> call_ordered_endpoint(const Endpoint& endpoint, Json& values);
+  [[nodiscard]] Result<HttpResponse> call_ordered_endpoint(const Endpoint& endpoint, Json& values,
+                                                           const std::string& upload = {});
 
   /// Returns the console's address at a responding node. The token is in the URL fragment, which a
   /// browser does not send.

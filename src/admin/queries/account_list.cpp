@@ -63,7 +63,7 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
 }  // namespace
 
 ApiResult<Json> list_accounts(Call& call) {
-  const auto copy = fetch_firm_ledgers(call);
+  const auto copy = fetch_open_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
   const auto firms = fetch_firms(call, *copy);
   KESTREL_RETURN_IF_ERROR(firms);
@@ -83,7 +83,7 @@ ApiResult<Json> list_accounts(Call& call) {
 }
 
 ApiResult<Json> list_top_accounts(Call& call) {
-  const auto copy = fetch_firm_ledgers(call);
+  const auto copy = fetch_open_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
   const auto firms = fetch_firms(call, *copy);
   KESTREL_RETURN_IF_ERROR(firms);

@@ -134,6 +134,7 @@ ApiResult<Json> show_account(Call& call) {
               {"open_order_count", open_order_count ? Json(*open_order_count) : Json()},
               {"killed", ledger.is_kill_confirmed()},
               {"kill_pending", bool{ledger.is_kill_pending}},
+              {"closed", bool{ledger.is_closed}},
               {"epoch", ledger.epoch},
               {"restricted_symbols", std::move(symbols)},
               {"limits", describe_limits(ledger.limits)},

@@ -86,6 +86,13 @@ ApiResult<LedgerCopy> fetch_firm_ledgers(Call& call) {
   return copy;
 }
 
+ApiResult<LedgerCopy> fetch_open_ledgers(Call& call) {
+  return fetch_firm_ledgers(call).map([](LedgerCopy copy) {
+    std::erase_if(copy.ledgers, [](const AccountLedger& ledger) { return ledger.is_closed; });
+    return copy;
+  });
+}
+
 ApiResult<LedgerCopy> fetch_all_ledgers(Call& call) {
   return call.begin_read().and_then(
       [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });

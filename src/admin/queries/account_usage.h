@@ -38,6 +38,8 @@ struct AccountUsage {
 [[nodiscard]] ApiResult<LedgerCopy> fetch_all_ledgers(Call& call);
 /// Returns the ledgers of the argument "firm", or all without one.
 [[nodiscard]] ApiResult<LedgerCopy> fetch_firm_ledgers(Call& call);
+/// As fetch_firm_ledgers, without the closed accounts.
+[[nodiscard]] ApiResult<LedgerCopy> fetch_open_ledgers(Call& call);
 /// Asks each account's owner, and the engines for those that are not active there.
 void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts);
 

@@ -49,7 +49,7 @@ ApiResult<std::vector<FirmTotals>> fetch_firm_totals(Call& call, std::optional<F
     }
     for (const AccountLedger& ledger : copy->ledgers) {
       if (FirmTotals& entry = totals.at(to_underlying(ledger.firm_id)); !is_excluded(entry)) {
-        ++entry.account_count;
+        entry.account_count += ledger.is_closed ? 0 : 1;
         add_amount(entry.credit, settings.compute_credit(ledger.account_id, ledger.balance));
         accounts.emplace_back(ledger);
       }

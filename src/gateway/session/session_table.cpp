@@ -196,6 +196,18 @@ void SessionTable::continue_logout(Connection& connection) {
   }
 }
 
+std::vector<SessionSummary> SessionTable::list_sessions() const {
+  std::vector<SessionSummary> summaries;
+  summaries.reserve(sessions_.size());
+  for (const auto& [name, session] : sessions_) {
+    const Connection* const connection = connections_.find_connection(session.connection_id);
+    summaries.push_back(
+        {session.username, name, connection == nullptr ? 0 : connection->peer_address,
+         static_cast<std::uint16_t>(session.get_account_count()), connection != nullptr});
+  }
+  return summaries;
+}
+
 void SessionTable::set_draining(bool is_draining) {
   is_draining_ = is_draining;
   context_.request_timer(now_.monotonic);

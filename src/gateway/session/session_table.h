@@ -5,6 +5,7 @@
 
 #include "gateway/day/status_board.h"
 #include "gateway/session/connection_table.h"
+#include "wire/session_summary.h"
 
 namespace kestrel::gateway {
 
@@ -26,6 +27,7 @@ class SessionTable {
     return sessions_.contains(name);
   }
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
+  [[nodiscard]] std::vector<SessionSummary> list_sessions() const;
   [[nodiscard]] bool is_accepting_logins() const { return !is_draining_ && !is_isolated_; }
   /// While draining, a login closes its connection and sessions are ended one at a time, so
   /// that their clients move to other gateways.

@@ -124,8 +124,9 @@ class Cluster:
     def load_secrets(self):
         self.secrets = tomllib.loads((self.directory / "secrets.toml").read_text())
         self.admin_token = self.secrets["admin_token"]
+        cluster_key = bytes.fromhex(self.secrets["cluster_key"])
         self.node_token = hashlib.blake2b(b"node token", digest_size=32,
-                                          key=bytes.fromhex(self.secrets["cluster_key"])).hexdigest()
+                                          key=cluster_key).hexdigest()
 
     def get_nodes(self, prefix):
         """Return the nodes of a role ("engine") or of a group ("engine-0")."""

@@ -25,7 +25,8 @@ class GenesisFileTest : public ScratchFilesTest {
                     true,
                     {InstrumentId{0}},
                     Money{-4},
-                    FirmId{1}},
+                    FirmId{1},
+                    true},
                    {AccountId{8}, Money{1}}},
       .logins = {{{.username = *pad_text<Username>("B1"), .password_hash = {5}},
                   {AccountId{8}, AccountId{7}},
@@ -61,7 +62,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_THAT(
       loaded.accounts.at(0),
       testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, genesis_.accounts[0].limits, true,
-                         testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1}));
+                         testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1}, true));
   EXPECT_EQ(loaded.logins.at(0).credential, genesis_.logins[0].credential);
   EXPECT_EQ(loaded.logins.at(0).account_ids, genesis_.logins[0].account_ids);
   EXPECT_EQ(compute_fingerprint(loaded, 2), compute_fingerprint(genesis_, 2));
@@ -103,7 +104,7 @@ TEST_F(GenesisFileTest, UpgradeOfVersion3KeepsTheIdAndFixesTheEngineCount) {
   const Genesis stored = load_genesis(deployment).value();
   EXPECT_THAT(stored.accounts.at(0),
               testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, AccountLimits{Money{2}}, false,
-                                 testing::IsEmpty(), Money{}, kDefaultFirm));
+                                 testing::IsEmpty(), Money{}, kDefaultFirm, false));
   EXPECT_THAT(stored.logins.at(0).account_ids, testing::ElementsAre(AccountId{7}));
   EXPECT_EQ(stored.completed_requests.at(0).sequence, Sequence{13});
   EXPECT_EQ(stored.market.day_number, 6U);

@@ -1,0 +1,229 @@
+"""Tests the import and export of accounts, their closure, and the removal of logins."""
+
+import csv
+import io
+import uuid
+
+import pytest
+
+from kestrel_client import RejectReason, soup
+from kestrel_client.messages import EnterOrder, Rejected
+from support.cluster import kill_nodes
+from support.recovery import start_new_generation
+from support.risk_desk import RiskDesk
+from support.session import PRICE, SYMBOLS, open_session, send_login
+from support.waiting import wait_for_value
+
+ONBOARDING_FILE = """account_id,balance,max_order_quantity,mode,firm,firm_limit,logins
+201,1000,5,net,ACME,3000,north BROKER:1
+202,2000,,,ACME,,BROKER:0
+203,500,,gross,-ZED,,
+"""
+
+
+@pytest.fixture
+def cluster(start_exchange):
+    return start_exchange()
+
+
+@pytest.fixture
+def write_file(tmp_path):
+    def write_text(text):
+        (tmp_path / "import.csv").write_text(text)
+        return tmp_path / "import.csv"
+
+    return write_text
+
+
+def export_rows(desk, *arguments):
+    text = desk.run_command("account export", *arguments).stdout
+    return {int(row["account_id"]): row for row in csv.DictReader(io.StringIO(text))}
+
+
+def test_import_creates_firms_and_logins_and_its_repeat_returns_the_passwords(cluster, desk,
+                                                                              write_file):
+    command = f"account import {write_file(ONBOARDING_FILE)} --request-id {uuid.uuid4()}"
+    sequence = desk.fetch_last_sequence()
+    plan = desk.fetch_json(command, "--dry-run")
+    assert plan == {"dry_run": True, "row_count": 3, "created_account_count": 3, "changes": [],
+                    "changed_row_count": 0, "created_login_count": 2,
+                    "created_firms": ["-ZED", "ACME"]}
+    assert desk.fetch_last_sequence() == sequence
+    result = desk.apply_action(command)
+    assert desk.fetch_json(command)["created_logins"] == result["created_logins"]
+    assert [(row["outcome"], row["request_id"]) for row in desk.fetch_audit_records()] == [
+        ("dry_run", None), ("applied", None), ("duplicate", None)]
+    account = desk.fetch_json("account show 201")
+    assert (account["firm"], account["mode"]) == ("ACME", "net")
+    assert desk.fetch_json("firm show ACME")["available_credit"] == "0.0000"
+    assert desk.fetch_json("login show BROKER")["account_ids"] == [202, 201]
+    cluster.passwords |= {row["username"]: row["password"] for row in result["created_logins"]}
+    session = open_session(cluster, "NORTH")
+    session.expect_order_reject(RejectReason.ORDER_QUANTITY_LIMIT, 6)
+    session.enter_order(5)
+
+
+def test_export_round_trips_into_its_own_and_into_an_empty_cluster(start_cluster, desk, write_file):
+    desk.run_command("account import", write_file(ONBOARDING_FILE))
+    desk.run_command("account set-limits 7 --max-open-orders 100 --max-order-quantity 500")
+    desk.run_command("login update U00008 --cancel-on-disconnect true")
+    text = desk.run_command("account export").stdout
+    other_desk = RiskDesk(start_cluster(options=["--account-count=0", "--instrument-count=0"]))
+    other_desk.run_command("account import", write_file(text))
+    assert other_desk.run_command("account export").stdout == text
+
+    desk.run_command("account kill 3")
+    desk.run_command("account restrict 4", SYMBOLS[0])
+    sequence = desk.fetch_last_sequence()
+    path = write_file(desk.run_command("account export").stdout)
+    result = desk.fetch_json("account import --update", path)
+    assert (result["changed_row_count"], result["created_logins"]) == (0, [])
+    assert desk.fetch_last_sequence() == sequence
+    assert other_desk.expect_refusal("invalid_argument", "account import --update", path).count(
+        "cannot set this control") == 2
+
+
+def test_update_changes_only_the_given_cells_and_binds_a_paused_gateway(cluster, desk, write_file):
+    desk.run_command("account set-limits 1 --max-open-orders 9")
+    expected_rows = export_rows(desk)
+    session = open_session(cluster)
+    cluster.gateways[0].pause()
+    order_id = session.send_order(10)
+    path = write_file("account_id,balance,max_order_quantity,firm\n1,,5,\n2,7,,NEW\n3,,,\n")
+    assert desk.fetch_json("account import --update --dry-run", path)["changes"] == [
+        {"row": 2, "column": "limits"}, {"row": 3, "column": "balance"},
+        {"row": 3, "column": "firm"}]
+    assert desk.fetch_json("account import --update", path)["changed_row_count"] == 2
+    cluster.gateways[0].resume()
+    session.expect_report(Rejected, order_id=order_id)
+    expected_rows[1] |= {"max_order_quantity": "5"}
+    expected_rows[2] |= {"balance": "7.0000", "firm": "NEW"}
+    assert export_rows(desk) == expected_rows
+
+
+@pytest.mark.parametrize("options", [[], ["--dry-run"]])
+def test_every_invalid_row_is_reported_and_nothing_changes(desk, write_file, options):
+    desk.run_command("firm create ACME --limit 1000000")
+    desk.run_command("login create PAIR 5 6")
+    sequence = desk.fetch_last_sequence()
+    path = write_file("""account_id,balance,mode,firm,firm_limit,logins
+301,5,net,NEW,,
+302,five,,,,
+303,,,,,
+301,5,,,,
+5,,,NEW,,
+304,1000001,,ACME,,
+305,5,,acme,,
+306,5,,NEW,,U00001
+307,5,,,,TOOLONG
+308,5,,LIMITED,100,
+309,5,,LIMITED,200,
+""")
+    lines = desk.expect_refusal("invalid_argument", "account import --update", path,
+                                *options).split("\n")
+    expected_causes = ["five", "needs a balance", "also in row 2", "shares a login",
+                       "exceed its limit", "only in case", "different firms", "TOOLONG", None,
+                       "differs from that in row 11"]
+    expected = [(row, cause) for row, cause in enumerate(expected_causes, start=3) if cause]
+    assert len(lines) == len(expected), lines
+    for line, (row, cause) in zip(lines, expected):
+        assert line.startswith(f"import.csv: row {row}, ") and cause in line
+    assert desk.fetch_last_sequence() == sequence
+
+
+def test_import_cannot_grant_credit_twice(cluster, desk, write_file):
+    desk.apply_action("account import --update", write_file(
+        "account_id,firm,firm_limit,mode\n1,ACME,2000000,\n2,ACME,,net\n"))
+    open_session(cluster).enter_order(6000)
+    for rows in ["1,0,\n2,1000001,", "2,,gross"]:
+        desk.expect_refusal("firm_limit_exceeded", "account import --update",
+                            write_file(f"account_id,balance,mode\n{rows}\n"))
+    desk.run_command("account import --update", write_file("account_id,balance\n1,0\n"))
+    assert desk.fetch_json("firm show ACME")["available_credit"] == "400000.0000"
+    desk.run_command("account import --update", write_file(
+        "account_id,firm\n3,ACME\n2,default\n"))
+
+
+def test_import_and_single_actions_do_not_undo_each_other(desk, write_file):
+    issue_time = f"--issue-time={desk.fetch_json('action time')['issue_time']}"
+    desk.run_command("account set-balance 1 5")
+    path = write_file("account_id,balance\n2,8\n1,9\n")
+    assert "row 3" in desk.expect_refusal("superseded", "account import --update", path, issue_time)
+    desk.run_command("account import --update", path)
+    desk.expect_refusal("superseded", "account set-balance 2 1", issue_time)
+
+
+def test_repeated_import_waits_for_the_engine_that_the_first_awaits(cluster, desk, write_file):
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    path = write_file("account_id,max_order_quantity\n1,5\n")
+    for _ in range(2):
+        assert "engine-1" in desk.run_command("account import --update --timeout 1", path,
+                                              expected_exit_code=2).stderr
+
+
+def test_closed_account_frees_its_credit_and_stays_closed(cluster, desk, write_file):
+    desk.run_command("firm create ACME --limit 2000000")
+    desk.run_command("account set-firm 1 ACME")
+    desk.run_command("account set-firm 2 ACME")
+    desk.run_command("account set-balance 1 1000000 --next-day")
+    open_session(cluster).generate_trade_reports(2)
+    desk.expect_refusal("still_active", "account close 1")
+    desk.run_command("account kill 1")
+    desk.run_command("account close 1")
+    firm = desk.fetch_json("firm show ACME")
+    assert (firm["account_count"], firm["credit"]) == (1, "1000200.0000")
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    for command in ["account reinstate 1", "account deposit 1 1", "firm move-credit 2 1 1",
+                    "account set-balance 1 1 --next-day", "login bind U00002 1",
+                    "account import --update " + str(write_file("account_id,balance\n1,5\n"))]:
+        desk.expect_refusal("account_closed", command)
+    assert list(export_rows(desk, "--firm=ACME")) == [2]
+    assert desk.fetch_json("account show 1")["closed"]
+    assert len(desk.export_trades("--account-id=1")) == 2
+
+
+def test_unbound_account_is_out_of_the_logins_reach(cluster, desk):
+    cluster.passwords["DESK"] = desk.apply_action("login create DESK 1 2 3 4")["password"]
+    desk.expect_refusal("still_active", "login unbind DESK 4")
+    desk.run_command("login update DESK --enabled false")
+    desk.run_command("login unbind DESK 4")
+    for command in ["DESK 4", "DESK 1", "U00001 1"]:
+        desk.expect_refusal("invalid_argument", "login unbind", *command.split())
+    desk.run_command("login unbind DESK 1 --renumber")
+    desk.run_command("login update DESK --enabled true")
+    cluster.run_command("restart")
+    assert desk.fetch_json("login show DESK")["account_ids"] == [2, 3]
+    session = open_session(cluster, "DESK")
+    session.enter_order(1)
+    assert desk.fetch_json("account show 2")["open_order_count"] == 1
+    session.send_requests(EnterOrder(1, "B", 1, SYMBOLS[0], PRICE, account_index=2))
+    session.expect_report(Rejected, reason=RejectReason.ACCOUNT_NOT_AUTHORIZED)
+
+
+def test_deleted_login_loses_its_session_also_at_a_paused_gateway(cluster, desk):
+    session, other = open_session(cluster), open_session(cluster, 2, gateway_index=1)
+
+    def list_sessions():
+        result = desk.fetch_json("login sessions")
+        return result["unresponsive_gateways"], [(row["username"], row["gateway"])
+                                                 for row in result["sessions"] if row["connected"]]
+
+    assert list_sessions() == ([], [("U00001", "gateway-0"), ("U00002", "gateway-1")])
+    [row] = desk.fetch_json("login sessions --username U00002")["sessions"]
+    assert row["address"] == other.socket.getsockname()[0]
+    cluster.gateways[0].pause()
+    session.send_order(10)
+    desk.run_command("login delete U00001")
+    assert list_sessions() == (["gateway-0"], [("U00002", "gateway-1")])
+    cluster.gateways[0].resume()
+    wait_for_value(list_sessions, ([], [("U00002", "gateway-1")]))
+    assert desk.fetch_json("account show 1")["open_order_count"] == 0
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    send_login(cluster).expect_packet(soup.LOGIN_REJECTED)
+    for command in ["show U00001", "update U00001 --enabled true", "bind U00001 1",
+                    "reset-password U00001", "delete U00001"]:
+        desk.expect_refusal("unknown_login", f"login {command}")
+    desk.expect_refusal("already_exists", "login create U00001 2")
+    assert desk.fetch_json("login list --account-id 1")["logins"] == []
