@@ -4,7 +4,7 @@ kestrel_add_library(admin kestrel_channel kestrel_io kestrel_stream PkgConfig::x
 set(console_files console/page.html console/style.css console/dom.js console/api.js
                   console/actions.js console/charts.js console/overview.js console/account.js
                   console/auctions.js console/market.js console/prices.js
-                  console/firms.js console/main.js)
+                  console/firms.js console/lists.js console/session.js console/main.js)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${console_files})
 foreach(console_file IN LISTS console_files)
   cmake_path(GET console_file STEM name)

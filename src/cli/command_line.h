@@ -47,6 +47,9 @@ inline void check_arguments(const CLI::App& app, std::span<char* const> argument
     if (!subcommands.empty()) {
       command = subcommands.front();
       accepts_options = true;
+    } else if (command->get_require_subcommand_min() > 0 && !argument.starts_with('-')) {
+      throw CLI::ValidationError{
+          fmt::format("\"{}\" is not a command of {}", argument, command->get_name())};
     }
     accepts_options = accepts_options && argument != "--";
     const std::string name = argument.substr(0, argument.find('='));

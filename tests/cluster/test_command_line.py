@@ -74,3 +74,8 @@ def test_new_generation_refuses_a_source_that_does_not_exist(start_exchange, tmp
         result = run_kestrel("cluster", "new-generation", cluster.directory, *sources,
                              f"--source={path}", "--accept-data-loss", expected_exit_code=1)
         assert str(path) in result.stderr
+
+
+def test_unknown_command_is_named():
+    result = run_kestrel("account", "delete", "1", expected_exit_code=1)
+    assert '"delete" is not a command of account' in result.stderr

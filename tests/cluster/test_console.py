@@ -598,3 +598,81 @@ def test_tick_changes_and_symbol_is_delisted_between_days(cluster, console):
     console.wait_for_text("#instruments", r"SYM000\s+closed\s+0\s+0\.25")
     console.confirm_action("#instruments button[data-action*='/delist']")
     wait_for_value(lambda: "SYM000" in console.read_text("#instruments"), False)
+
+
+def sign_in(console, token):
+    console.find_element("#sign-out").click()
+    console.find_element("#login input").send_keys(f"{token}\n")
+
+
+def list_visible_buttons(console):
+    return set(console.browser.execute_script(
+        "return [...document.querySelectorAll('main button')].filter((e) => e.checkVisibility())"
+        ".map((e) => e.innerText)"))
+
+
+def test_each_role_sees_only_what_it_may_use(cluster, desk, console):
+    for name, account_id in [("OWN", 1), ("RIVAL", 2)]:
+        desk.run_command("firm create", name)
+        desk.run_command("account set-firm", account_id, name)
+    officer_buttons = {"Move credit", "Limit", "Warning", "Suspend", "Kill"}
+    for role, firm, expected_buttons, can_halt in [
+            ("viewer", None, set(), False), ("risk", None, officer_buttons, True),
+            ("admin", None, officer_buttons | {"Create firm"}, True),
+            ("risk", "OWN", officer_buttons, False)]:
+        sign_in(console, desk.create_operator(f"{role}-{firm}", role, firm).token)
+        console.wait_for_text("#caller", f"{role}-{firm}: {role}")
+        console.open_dialog("[href='#firms']")
+        console.wait_for_text("#firms", "OWN")
+        assert list_visible_buttons(console) == expected_buttons
+        console.open_dialog("[href='#market']")
+        console.wait_for_text("#instruments", "SYM000")
+        assert ("Halt" in list_visible_buttons(console)) == can_halt
+        assert ("End day 1" in list_visible_buttons(console)) == (role == "admin")
+        console.open_account(1)
+        console.wait_for_text("#account-totals", "Balance")
+        assert ("Kill switch" in list_visible_buttons(console)) == (role != "viewer")
+        assert ("Firm" in list_visible_buttons(console)) == (role == "admin")
+    console.confirm_action("#kill")
+    console.wait_for_text("#account-actions", "risk-OWN")
+    console.open_account(2)
+    console.wait_for_text("#account-state", "unknown account")
+    console.open_dialog(".brand")
+    console.wait_for_text("#account-counts", "of 1$")
+    assert console.read_text("#gateways") == console.read_text("#connection-error") == ""
+    assert "RIVAL" not in console.browser.page_source
+    desk.run_command("operator revoke risk-OWN")
+    console.wait_for_text("#login-error", "not accepted")
+
+
+def test_search_finds_names_and_lists_have_pages(desk, console, tmp_path):
+    rows = [f"{1000 + index},5,{'ACME' if index < 70 else f'F{index}'},N{index}\n"
+            for index in range(130)]
+    (tmp_path / "new.csv").write_text("account_id,balance,firm,logins\n" + "".join(rows))
+    desk.run_command("account import", tmp_path / "new.csv")
+    console.find_element("#search input").send_keys("n129\n")
+    console.wait_for_text("#found-logins", r"N129\s+enabled\s+1129")
+    console.find_element("#search input").send_keys("acm\n")
+    console.open_dialog("#found-firms a")
+    console.wait_for_text("#account-list-count", "^50 of 70$")
+    console.open_dialog("#account-list-pager a")
+    console.wait_for_text("#account-list", r"Balance\s+1050\s")
+    assert console.read_text("#account-list-pager") == "First"
+    console.confirm_action("#create-account", account_id="1500", firm="ACME")
+    console.wait_for_text("#account-list-count", "^21 of 71$")
+    assert console.find_clipped_elements(390, 800) == []
+    console.open_dialog("[href='#firms']")
+    console.open_dialog("#firms-pager [name=next]")
+    console.wait_for_text("#firm-count", "^12 of 62$")
+
+
+def test_account_page_has_open_orders_and_rejects(cluster, console):
+    session = open_session(cluster)
+    for quantity in range(1, 21):
+        session.enter_order(quantity)
+    session.expect_order_reject(RejectReason.INSUFFICIENT_BALANCE, FULL_QUANTITY)
+    console.open_account(1)
+    console.wait_for_text("#account-orders", r"Executed\s+20\s.*SYM000\s+buy\s+100.00\s+20\s+0")
+    console.wait_for_text("#account-rejects", r"21\s+SYM000\s+buy\s+10,000.*insufficient balance")
+    console.open_dialog("#account-orders-pager [name=next]")
+    console.wait_for_text("#account-orders", r"Executed\s+5\s")

@@ -144,3 +144,15 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
         ("login create", "applied"), ("account set-limits", "applied"), ("account kill", "applied"),
         ("account reinstate", "applied"), ("account withdraw", "refused"),
         ("account withdraw", "applied"), ("account withdraw", "duplicate")]
+
+
+def test_refused_day_change_names_its_one_cause(cluster, desk):
+    def expect_cause(command, cause):
+        assert desk.expect_refusal("wrong_market_phase", command) == cause
+
+    expect_cause("day start --day-number 1", "day 1 has already started")
+    expect_cause("day start --day-number 2", "day 1 has not ended")
+    expect_cause("day end --day-number 2", "the open day is 1, not 2")
+    desk.end_day()
+    expect_cause("day end --current", "no day is open; the last was day 1")
+    expect_cause("day start --day-number 3", "the next day is 2, not 3")

@@ -7,6 +7,8 @@
 namespace kestrel {
 namespace {
 
+constexpr std::size_t kMaxColumnWidth = 60;  // A longer cell widens only its own row.
+
 std::string format_value(const Json& value) {
   if (value.empty()) {
     return "-";
@@ -38,7 +40,8 @@ std::string format_table(const Json& rows) {
     for (const Json& row : rows) {
       cells.push_back(format_value(row.value(key, Json())));
     }
-    const std::size_t width = std::ranges::max(cells, {}, &std::string::size).size();
+    const std::size_t width =
+        std::min(kMaxColumnWidth, std::ranges::max(cells, {}, &std::string::size).size());
     const bool is_right_aligned = std::all_of(cells.begin() + 1, cells.end(), is_numeric);
     for (std::size_t index = 0; index < cells.size(); ++index) {
       lines[index] += is_right_aligned ? fmt::format("{:>{}}  ", cells[index], width)

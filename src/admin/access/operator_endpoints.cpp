@@ -82,14 +82,19 @@ ApiResult<Json> show_caller(Call& call) {
   Json result = describe_operator(caller);
   result["firm"] = caller.has_firm() ? Json(caller.get_firm_text()) : Json();
   result["admin_urls"] = list_admin_urls(call);
-  Json& commands = result["commands"] = Json::array();
+  Json commands = Json::array();
+  Json ordered_commands = Json::array();
   for (const EndpointGroup& group : get_endpoint_groups()) {
     for (const Endpoint& endpoint : group.endpoints) {
       if (check_permission(endpoint, caller)) {
         commands.push_back(endpoint.get_command());
+        if (endpoint.is_ordered()) {
+          ordered_commands.push_back(endpoint.get_command());
+        }
       }
     }
   }
+  result.update(Json{{"commands", commands}, {"ordered_commands", ordered_commands}});
   return result;
 }
 

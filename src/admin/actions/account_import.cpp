@@ -17,7 +17,7 @@ ApiResult<Json> import_accounts(Call& call) {
       return plan->add_passwords(completed_call, fields).map([] { return true; });
     });
   }
-  call.set_finding_handler(std::bind_front(&ImportPlan::apply_findings, plan));
+  call.set_result_handler(std::bind_front(&ImportPlan::apply_findings, plan));
   std::vector<AdminRequest> batch = plan->get_batch();
   // An earlier release may have applied this request id, with a batch that has no ImportMode.
   if (!batch.front().is_dry_run && call.select_variant(2) == 1) {

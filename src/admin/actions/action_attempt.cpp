@@ -123,8 +123,8 @@ bool ActionAttempt::check_reply() {
     }
     return false;
   }
-  if (reply && submission_.apply_findings) {
-    result_ = submission_.apply_findings(std::move(result_), reply_->get_findings());
+  if (reply && submission_.complete_result) {
+    result_ = submission_.complete_result(std::move(result_), reply_->get_findings());
   }
   record_outcome();
   return true;

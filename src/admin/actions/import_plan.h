@@ -17,7 +17,7 @@ class ImportPlan {
   [[nodiscard]] bool has_logins() const { return !logins_.empty(); }
   [[nodiscard]] std::string format_location(std::size_t request_index) const;
 
-  /// A Submission::FindingHandler. An error has a line for each invalid row.
+  /// A Submission::ResultHandler. An error has a line for each invalid row.
   [[nodiscard]] ApiResult<Json> apply_findings(ApiResult<Json> result,
                                                std::span<const ImportFinding> findings) const;
   /// Adds the passwords of the logins that this request id has created, unless they were reset.

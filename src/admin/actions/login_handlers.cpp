@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "admin/actions/login_password.h"
 #include "admin/actions/request_id.h"
 #include "admin/api/call.h"
@@ -143,10 +145,14 @@ ApiResult<Json> list_logins(Call& call) {
   const auto account_id = call.find_value<AccountId>("account_id");
   const auto members = FirmMembers::fetch(call);
   KESTREL_RETURN_IF_ERROR(members);
+  const std::string text =
+      boost::to_upper_copy(call.find_value<std::string>("contains").value_or(""));
+  const std::size_t limit = call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX);
   Json logins = Json::array();
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
     for (const auto& [username, login] : data.get_logins()) {
-      if (!login.is_deleted() &&
+      if (logins.size() < limit && !login.is_deleted() &&
+          trim_text(username).find(text) != std::string_view::npos &&
           (!account_id || std::ranges::count(login.account_ids, *account_id) != 0) &&
           (!*members || (*members)->has_login(login))) {
         logins.push_back(describe_login(login));

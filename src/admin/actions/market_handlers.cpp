@@ -46,9 +46,46 @@ ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument in
                                                   problem ? ", engine " + *problem : ""));
 }
 
+/// Returns an empty string if `market` allows the change.
+std::string describe_phase_conflict(MarketState market, MarketPhase phase,
+                                    std::optional<std::uint32_t> day_number) {
+  const bool is_start = phase == MarketPhase::kOpen;
+  if (is_start && market.day_number == day_number) {
+    return fmt::format("day {} has already started", market.day_number);
+  }
+  if (is_start && market.phase != MarketPhase::kClosed) {
+    return fmt::format("day {} has not ended", market.day_number);
+  }
+  if (!is_start && market.phase != MarketPhase::kOpen) {
+    return fmt::format("no day is open; the last was day {}", market.day_number);
+  }
+  const std::uint32_t expected_number = market.day_number + (is_start ? 1 : 0);
+  return day_number.value_or(expected_number) == expected_number
+             ? ""
+             : fmt::format("the {} day is {}, not {}", is_start ? "next" : "open", expected_number,
+                           *day_number);
+}
+
+/// The sequencer has one status for every cause, so this reads the market.
+ApiError explain_phase_refusal(Call& call, ApiError error, MarketPhase phase,
+                               std::optional<std::uint32_t> day_number) {
+  std::string cause;
+  if (error.kind.code != nullptr && error.kind.code == std::string_view{"wrong_market_phase"}) {
+    std::ignore = call.visit_reference_data([&](const ReferenceData& data) {
+      cause = describe_phase_conflict(data.get_market_state(), phase, day_number);
+    });
+  }
+  return cause.empty() ? error : ApiError{error.kind, cause};
+}
+
 /// Without `day_number`, the request applies to whichever day is current.
 ApiResult<Json> submit_phase(Call& call, MarketPhase phase, std::optional<std::uint32_t> day_number,
                              const std::string& subject) {
+  call.set_result_handler([&call, phase, day_number](ApiResult<Json> result, auto /*findings*/) {
+    return std::move(result).map_error([&](const ApiError& error) {
+      return explain_phase_refusal(call, error, phase, day_number);
+    });
+  });
   MarketState market{.phase = phase};
   market.day_number = day_number.value_or(market.day_number);
   return call.submit_request({.has_day_number = day_number.has_value(),
@@ -163,8 +200,7 @@ ApiResult<Json> end_day(Call& call) {
         "to end, and current (--current), which is for an emergency");
   }
   return submit_phase(call, MarketPhase::kClosing, day_number,
-                      day_number ? fmt::format("day {} is not the open day", *day_number)
-                                 : "only an open day can end");
+                      day_number ? fmt::format("day {}", *day_number) : "only an open day can end");
 }
 
 // A rerun of an unnamed start would equal the next day's start, and grant the balances again.
@@ -174,9 +210,7 @@ ApiResult<Json> start_day(Call& call) {
     return make_api_error(kInvalidArgument,
                           "expected day_number (--day-number N), which names the day to start");
   }
-  return submit_phase(
-      call, MarketPhase::kOpen, day_number,
-      fmt::format("day {} is not the next day, or the previous day has not ended", *day_number));
+  return submit_phase(call, MarketPhase::kOpen, day_number, fmt::format("day {}", *day_number));
 }
 
 ApiResult<Json> show_day(Call& call) {

@@ -17,15 +17,16 @@ struct Submission {
   using SubjectFormatter = std::function<std::string(std::size_t index, const AdminRequest&)>;
   /// Returns whether an applied action has had its whole effect, and may add to its `result`.
   using CompletionCheck = std::function<ApiResult<bool>(Call& call, Json& result)>;
-  /// Completes or replaces the `result` that the sequencer's final reply has given an import.
-  using FindingHandler =
+  /// Completes or replaces the `result` that the sequencer's final reply has given. Only an import
+  /// has findings.
+  using ResultHandler =
       std::function<ApiResult<Json>(ApiResult<Json> result, std::span<const ImportFinding>)>;
 
   std::vector<AdminRequest> batch;
   SubjectFormatter format_subject;  // It outlives the handler.
   bool has_next_variant = false;    // See Call::select_variant.
   CompletionCheck check_completion;
-  FindingHandler apply_findings;
+  ResultHandler complete_result;
 
   [[nodiscard]] ApiError describe_refusal(const AdminReply& reply) const;
 };
@@ -72,8 +73,8 @@ class Call : public Arguments {
   void await_completion(Submission::CompletionCheck check) {
     submission_.check_completion = std::move(check);
   }
-  void set_finding_handler(Submission::FindingHandler handler) {
-    submission_.apply_findings = std::move(handler);
+  void set_result_handler(Submission::ResultHandler handler) {
+    submission_.complete_result = std::move(handler);
   }
   /// For a batch that depends on more than the arguments, and so can differ from the one with which
   /// an earlier attempt used the request id. Returns 0 in the handler's first run. After each

@@ -288,6 +288,8 @@ std::vector<Endpoint> make_login_endpoints() {
        kViewFirm,
        list_logins,
        {{"account_id", AccountId{}, "Only logins that have this account"},
+        {"contains", std::string{}, "Only usernames with this text"},
+        {"limit", std::uint32_t{}, "Maximum row count (default: all)"},
         {"firm", FirmName{}, "Only this firm's logins"}}},
   };
 }

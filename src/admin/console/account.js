@@ -1,6 +1,8 @@
 // The account page and its actions.
 
 const KILL_SWITCH_DELAY_MS = 500;
+const ORDER_PAGE_SIZE = 15;
+const MAX_ORDER_COUNT = 1500;
 const AMOUNT_FIELD = {name: "amount", label: "Amount", placeholder: "Such as 2500.50"};
 const SYMBOL_FIELD = {name: "symbol", label: "Symbol"};
 const OPTIONAL_FLAG = {choices: ["true"], placeholder: "false", isOptional: true};
@@ -106,7 +108,8 @@ let killSwitchTimer;
 function showAccountActions(names) {
   clearTimeout(killSwitchTimer);
   const focusedId = document.activeElement.id;
-  Object.keys(ACCOUNT_ACTIONS).forEach((name) => getElement(name).hidden = !names.includes(name));
+  Object.keys(ACCOUNT_ACTIONS).forEach(
+    (name) => getElement(name).hidden = !names.includes(name) || !canCall(`account/${name}`));
   // Each of the two buttons takes the other's position, and its focus.
   const otherId = {kill: "reinstate", reinstate: "kill"}[focusedId];
   if (names.includes(otherId) && !names.includes(focusedId)) {
@@ -121,7 +124,7 @@ function renderAccount(account) {
   renderInto("account-state",
     makeKillBadge(account) ?? firmBadge ?? makeBadge(...OWNER_STATES[owner.state]));
   showAccountActions(Object.keys(ACCOUNT_ACTIONS).filter(
-    (name) => name !== (account.killed ? "kill" : "reinstate")));
+    (name) => !account.closed && name !== (account.killed ? "kill" : "reinstate")));
   renderInto("account-totals",
     makeTile("Balance", formatAmount(account.balance), "credit limit for the day"),
     makeTile("Filled", formatAmount(account.filled), "buys and sells today", "info"),
@@ -136,7 +139,7 @@ function renderAccount(account) {
     ["Mode", account.mode],
     ...(account.mode === "net" ? netRows : []),
     ...(account.next_balance === null ? [] : [["Next day's balance", formatAmount(account.next_balance)]]),
-    ["Firm", account.firm],
+    ["Firm", makeFirmLink(account.firm)],
     ["Gateway", owner.gateway],
     ["Open orders", formatCount(account.open_order_count)],
     ["Epoch", account.epoch],
@@ -150,6 +153,35 @@ function renderPositions({positions}) {
     [symbol, ...[position, bought, sold].map(formatCount)]);
   renderInto("account-positions",
     makeTable(["Symbol", ">Position", ">Bought", ">Sold"], rows, "No trades today"));
+}
+
+const formatSide = (side) => side?.replaceAll("_", " ");
+
+function renderOpenOrders(reply) {
+  const {orders, open_order_count: count} = reply;
+  renderInto("account-order-count",
+    makeText(count > orders.length ? `the newest ${formatCount(orders.length)} of ${formatCount(count)}` : formatCount(count)));
+  const shown = selectPageRows("account-orders", orders.toReversed(), ORDER_PAGE_SIZE, () => renderOpenOrders(reply));
+  const limitPrices = formatAmountColumn(shown.map(({price}) => price));
+  const rows = shown.map((order, index) => [order.order_id, order.client_order_id, order.symbol,
+    formatSide(order.side), limitPrices[index], formatCount(order.open_quantity), formatCount(order.executed_quantity)]);
+  renderInto("account-orders",
+    makeTable(["Order", "Client id", "Symbol", "Side", ">Price", ">Open", ">Executed"], rows, "No open orders"));
+}
+
+function renderRejects({rejects, unavailable_gateways: gatewayNames}) {
+  renderInto("account-reject-gaps", makeText(gatewayNames.length ? `without ${gatewayNames.join(", ")}` : ""));
+  const rows = rejects.toReversed().map((reject) => [
+    makeElement("time", {title: reject.time}, reject.time.slice(11, 23)),
+    reject.order_id,
+    reject.symbol,
+    formatSide(reject.side),
+    formatCount(reject.quantity),
+    formatAmount(reject.price),
+    makeText(reject.reason.replaceAll("_", " "), "error wrap"),
+  ]);
+  renderInto("account-rejects",
+    makeTable(["UTC", "Order", "Symbol", "Side", ">Quantity", ">Price", "Reason"], rows, "No recent rejects"));
 }
 
 function formatEventDetails({type, details}) {
@@ -176,8 +208,7 @@ function renderLogins({logins}) {
       description: `Accounts of this login: ${accountIds.length}. Disabling ends its sessions.`,
       values: {username, enabled: !enabled},
     });
-    const badge = enabled ? makeBadge("enabled", "ok") : makeBadge("disabled", "error");
-    return [username, badge, formatCount(accountIds.length), button];
+    return [username, makeLoginBadge(enabled), formatCount(accountIds.length), button];
   });
   renderInto("account-logins", makeTable(["Login", "State", ">Accounts", ">"], rows, "No logins"));
 }
@@ -191,6 +222,7 @@ function renderUnknownAccount() {
 function resetAccountPage(accountId) {
   document.querySelectorAll("[data-account]").forEach((element) => element.replaceChildren());
   getElement("account").classList.remove("unknown");
+  pageIndexes.delete("account-orders");
   getElement("account-title").textContent = `Account ${accountId}`;
   for (const [name, action] of Object.entries(ACCOUNT_ACTIONS)) {
     getElement(name).onclick = () => confirmAction({
@@ -218,6 +250,18 @@ const makeAccountPolls = (accountId) => [
     elementIds: ["account-positions"],
     fetchData: () => fetchQuery("account/positions", {account_id: accountId}),
     renderData: renderPositions,
+  },
+  {
+    intervalMs: 5000,  // Each engine replays its log for it.
+    elementIds: ["account-orders"],
+    fetchData: () => fetchQuery("orders/list", {account_id: accountId, limit: MAX_ORDER_COUNT}),
+    renderData: renderOpenOrders,
+  },
+  {
+    intervalMs: 2000,
+    elementIds: ["account-rejects"],
+    fetchData: () => fetchQuery("orders/rejects", {account_id: accountId, limit: ORDER_PAGE_SIZE}),
+    renderData: renderRejects,
   },
   {
     intervalMs: 2000,

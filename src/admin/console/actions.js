@@ -124,8 +124,9 @@ function confirmAction({fields = [], ...action}) {
 }
 
 // The action is in an attribute, so that a refresh replaces the button whenever it changes.
-const makeActionButton = (label, action) =>
-  makeElement("button", {class: "small", "data-action": JSON.stringify(action)}, label);
+const makeActionButton = (label, action) => canCall(action.path)
+  ? makeElement("button", {class: "small", "data-action": JSON.stringify(action)}, label)
+  : makeText("");
 
 addEventListener("click", ({target}) => {
   if (target.dataset?.action) {

@@ -13,14 +13,6 @@ const MIN_OPEN_ACTION_MS = 2500;
 // As in IssueTimeEstimate.
 const MAX_ISSUE_TIME_ERROR_MS = 250;
 const MAX_ISSUE_TIME_READING_COUNT = 3;
-// The endpoints of EndpointKind::kSetting that the console uses.
-const SETTING_PATHS = new Set([
-  "account/reinstate", "account/set-limits", "account/restrict", "account/unrestrict", "login/update",
-  "instrument/halt", "instrument/resume", "instrument/set-bands", "day/end", "day/start",
-  "account/set-balance", "account/set-mode", "account/set-position-limit", "account/set-firm",
-  "instrument/set-limits", "firm/set-limit", "firm/set-warning", "firm/suspend", "firm/reinstate",
-  "instrument/set-tick", "instrument/delist",
-]);
 
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
@@ -167,10 +159,11 @@ async function fetchIssueTime(issueInstant) {
 async function sendAction(path, values, signal, onRetry) {
   const issueInstant = readClocks();
   const request = {...values, request_id: generateRequestId(), operator: "console"};
+  const isOrdered = caller.ordered_commands.includes(path.replace("/", " "));
   let attemptCount = 0;
   while (true) {
     try {
-      if (SETTING_PATHS.has(path)) {
+      if (isOrdered) {
         request.issue_time ??= await fetchIssueTime(issueInstant);
       }
       return await callAction(path, JSON.stringify(request), attemptCount++ > 0, signal);
@@ -184,11 +177,4 @@ async function sendAction(path, values, signal, onRetry) {
       await sleep(1000);
     }
   }
-}
-
-async function fetchNodes() {
-  const [{nodes}, caller] = await Promise.all(
-    [fetchQuery("node/list", {metrics: true}), fetchQuery("operator/show")]);
-  adminUrls = [...new Set([...adminUrls, ...caller.admin_urls])];
-  return nodes;
 }

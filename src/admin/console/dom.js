@@ -47,8 +47,34 @@ const makeText = (text, className = "") => makeElement("span", {class: className
 const makeBadge = (text, className) => makeText(text, `badge ${className}`);
 const makeAccountLink = (id) => id === null ? "" : makeElement("a", {href: `#account=${id}`}, id);
 
+const makeFirmLink = (name) => makeElement("a", {href: `#accounts&firm=${name}`}, name);
+const makeLoginBadge = (isEnabled) => isEnabled ? makeBadge("enabled", "ok") : makeBadge("disabled", "error");
+
+const pageIndexes = new Map();  // By the table's id.
+
+// Returns the current page of the `rows` of the table `id`, and renders the buttons that change it.
+function selectPageRows(id, rows, pageSize, renderTable) {
+  const pageCount = Math.max(1, Math.ceil(rows.length / pageSize));
+  const index = Math.min(pageIndexes.get(id) ?? 0, pageCount - 1);
+  const makeButton = (label, newIndex) => makeElement("button",
+    {class: "small", name: label.toLowerCase(), value: newIndex,
+      ...(newIndex < 0 || newIndex === pageCount ? {disabled: ""} : {})}, label);
+  renderInto(`${id}-pager`, ...(pageCount === 1 ? [] : [
+    makeText(`Page ${index + 1} of ${pageCount}`, "muted"), makeButton("Previous", index - 1), makeButton("Next", index + 1)]));
+  getElement(`${id}-pager`).onclick = ({target}) => {
+    if (target.value) {
+      pageIndexes.set(id, Number(target.value));
+      renderTable();
+    }
+  };
+  return rows.slice(index * pageSize, (index + 1) * pageSize);
+}
+
 // Returns null for an account that can trade.
-function makeKillBadge({killed, kill_pending: isPending}) {
+function makeKillBadge({killed, kill_pending: isPending, closed}) {
+  if (closed) {
+    return makeBadge("closed", "muted");
+  }
   if (isPending) {
     return makeBadge("kill not yet confirmed", "warning");
   }

@@ -1,6 +1,6 @@
 // The firms page and its actions.
 
-const MAX_FIRM_ROWS = 200;
+const FIRM_PAGE_SIZE = 50;
 const FIRM_STATE_CLASSES = {active: "ok", suspended: "warning", kill_pending: "warning", killed: "error"};
 
 // The keys are endpoint names.
@@ -26,6 +26,10 @@ const FIRM_ACTIONS = {
   "reinstate": {label: "Reinstate", title: "Reinstate", description: "Its accounts can trade again."},
 };
 
+let firms = [];
+
+const makeFirmBadge = ({state}) => makeBadge(state, FIRM_STATE_CLASSES[state]);
+
 function makeFirmButtons({name, state}) {
   const hiddenName = state === "active" ? "reinstate" : "suspend";
   return makeText(Object.entries(FIRM_ACTIONS).filter(([path]) => path !== hiddenName).flatMap(
@@ -39,13 +43,14 @@ function makeFirmWarning({warning, warning_percent: percent, account_warning_cou
 }
 
 // Firms that are blocked or have a warning come first.
-function renderFirms({firms}) {
+function renderFirms() {
   const getRank = (firm) => 2 * (firm.state !== "active") + (firm.warning || firm.account_warning_count > 0);
-  const shown = firms.toSorted((left, right) => getRank(right) - getRank(left)).slice(0, MAX_FIRM_ROWS);
+  const shown = selectPageRows("firms", firms.toSorted((left, right) => getRank(right) - getRank(left)),
+    FIRM_PAGE_SIZE, renderFirms);
   renderInto("firm-count", makeText(`${shown.length} of ${formatCount(firms.length)}`));
   const rows = shown.map((firm) => [
-    firm.name,
-    makeBadge(firm.state, FIRM_STATE_CLASSES[firm.state]),
+    makeFirmLink(firm.name),
+    makeFirmBadge(firm),
     makeFirmWarning(firm),
     formatCount(firm.account_count),
     ...[firm.used, firm.credit, firm.limit].map(formatAmount),
@@ -70,5 +75,13 @@ getElement("move-credit").onclick = () => confirmAction({
 });
 
 const FIRM_POLLS = [
-  {intervalMs: 3000, elementIds: ["firms"], fetchData: () => fetchQuery("firm/list"), renderData: renderFirms},
+  {
+    intervalMs: 3000,
+    elementIds: ["firms"],
+    fetchData: () => fetchQuery("firm/list"),
+    renderData: (reply) => {
+      firms = reply.firms;
+      renderFirms();
+    },
+  },
 ];

@@ -9,6 +9,7 @@ const pollErrors = new Map();
 
 // These run on every page, so the charts have no gap after a visit to an account.
 const COMMON_POLLS = [
+  CALLER_POLL,
   {
     intervalMs: 2000,
     elementIds: ["market"],
@@ -22,7 +23,8 @@ const COMMON_POLLS = [
   {
     intervalMs: 1000,
     elementIds: ["health", "totals", "latency-chart", "rate-chart", "gateways", "groups"],
-    fetchData: fetchNodes,
+    requiredPath: "node/list",
+    fetchData: async () => (await fetchQuery("node/list", {metrics: true})).nodes,
     renderData: makeMetricsRenderer(),
   },
 ];
@@ -49,6 +51,7 @@ async function refreshPoll(poll, signal) {
   }
   if (isTokenRefusal(error)) {
     sessionStorage.removeItem("token");
+    clearSession();
     getElement("login-error").textContent = "The token was not accepted.";
     showPage();
     return;
@@ -57,8 +60,8 @@ async function refreshPoll(poll, signal) {
   pollErrors.delete(poll);
   if (!error) {
     poll.renderData(data);
-  } else if (["unknown_account", "invalid_argument"].includes(error.code)) {
-    poll.renderUnknownId?.();  // An account id is the only argument that a user gives a poll.
+  } else if (["unknown_account", "unknown_firm", "invalid_argument"].includes(error.code)) {
+    poll.renderUnknownId?.(error);  // The cause is an argument in the page's address.
   } else {
     pollErrors.set(poll, error.message);
   }
@@ -81,7 +84,8 @@ function selectPage(pageId, polls) {
   getElement("confirmation").close();
   getElement("navigation").hidden = pageId === "login";
   document.querySelectorAll("main").forEach((page) => page.hidden = page.id !== pageId);
-  polls.forEach((poll) => runPoll(poll, pageController.signal));
+  polls.filter(({requiredPath}) => !requiredPath || canCall(requiredPath))
+    .forEach((poll) => runPoll(poll, pageController.signal));
 }
 
 function showPage() {
@@ -89,16 +93,23 @@ function showPage() {
   if (fragment.has("token")) {
     sessionStorage.setItem("token", fragment.get("token"));
     fragment.delete("token");
+    clearSession();
     history.replaceState(null, "", `#${fragment}`);
   }
   if (!sessionStorage.getItem("token")) {
     selectPage("login", []);
+  } else if (caller === null) {
+    selectPage(null, [CALLER_POLL]);
   } else if (fragment.has("account")) {
     const accountId = fragment.get("account");
     resetAccountPage(accountId);
     selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)]);
   } else if (fragment.has("market")) {
     selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS, ...PRICE_POLLS]);
+  } else if (fragment.has("accounts")) {
+    selectPage("accounts-page", [...COMMON_POLLS, ...openAccountList(fragment)]);
+  } else if (fragment.get("search")) {
+    selectPage("search-page", [...COMMON_POLLS, ...openSearch(fragment.get("search"))]);
   } else if (fragment.has("firms")) {
     selectPage("firms-page", [...COMMON_POLLS, ...FIRM_POLLS]);
   } else {
@@ -114,7 +125,8 @@ getElement("login-form").onsubmit = (event) => {
 };
 getElement("search").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = `account=${event.target.account.value.trim()}`;
+  const text = event.target.text.value.trim();
+  location.hash = new URLSearchParams({[/^\d+$/.test(text) ? "account" : "search"]: text});
   event.target.reset();
 };
 // A reload would fail if the node that served the page is down.
@@ -126,9 +138,7 @@ getElement("sign-out").onclick = () => {
   stopActions();
   sessionStorage.removeItem("token");
   getElement("login-error").textContent = "";
-  instruments = [];
-  prices = [];
-  renderedIds.forEach((id) => renderInto(id));
+  clearSession();
   showPage();
 };
 addEventListener("hashchange", showPage);

@@ -1,6 +1,6 @@
 // The market page: the trading day and the instruments.
 
-const MAX_INSTRUMENT_ROWS = 100;
+const INSTRUMENT_PAGE_SIZE = 100;
 
 let instruments = [];
 let marketPhase = null;
@@ -41,7 +41,7 @@ function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
   const bandAction = {
     path: "instrument/set-bands",
     title: `Change the band of ${symbol}`,
-    description: "Nothing trades outside the band.",
+    description: "Nothing trades outside the band. Open orders that could are canceled.",
     fields: [{name: "lower_band", label: "Lowest price"}, {name: "upper_band", label: "Highest price"}],
   };
   const limitAction = {
@@ -69,8 +69,9 @@ function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
 // Halted instruments come first.
 function renderInstruments() {
   const filter = getElement("instrument-filter").value.toUpperCase();
-  const shown = instruments.filter(({symbol}) => symbol.toUpperCase().includes(filter))
-    .sort((left, right) => right.halted - left.halted).slice(0, MAX_INSTRUMENT_ROWS);
+  const matches = instruments.filter(({symbol}) => symbol.toUpperCase().includes(filter))
+    .sort((left, right) => right.halted - left.halted);
+  const shown = selectPageRows("instruments", matches, INSTRUMENT_PAGE_SIZE, renderInstruments);
   renderInto("instrument-count", makeText(`${shown.length} of ${formatCount(instruments.length)}`));
   const columns = ["tick_size", "lower_band", "upper_band"].map(
     (name) => formatAmountColumn(shown.map((instrument) => instrument[name])));

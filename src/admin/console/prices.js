@@ -1,6 +1,6 @@
 // The market page's prices, and the depth and recent trades of one instrument.
 
-const MAX_PRICE_ROWS = 18;
+const PRICE_PAGE_SIZE = 18;
 const DEPTH_LEVEL_COUNT = 8;
 const TRADE_ROW_COUNT = 8;
 
@@ -14,7 +14,8 @@ function makeSymbolButton(symbol) {
 
 function renderPrices() {
   const filter = getElement("instrument-filter").value.toUpperCase();
-  const shown = prices.filter(({symbol}) => symbol.toUpperCase().includes(filter)).slice(0, MAX_PRICE_ROWS);
+  const shown = selectPageRows("prices", prices.filter(({symbol}) => symbol.toUpperCase().includes(filter)),
+    PRICE_PAGE_SIZE, renderPrices);
   renderInto("price-count", makeText(`${shown.length} of ${formatCount(prices.length)}`));
   const [bids, offers, lasts] = ["bid", "offer", "last"].map(
     (name) => formatAmountColumn(shown.map((row) => row[name])));
