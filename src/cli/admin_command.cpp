@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "admin/access/access_control.h"
 #include "admin/actions/request_id.h"
 #include "cli/order_download.h"
 #include "cli/trade_download.h"
@@ -45,9 +46,15 @@ std::string get_variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-/// --config selects the cluster by itself, because the variables may name another.
+/// --config selects the cluster by itself, because the variables may name another. A token of one
+/// of its operators still applies, so that the command does not silently get an administrator's
+/// rights.
 Result<ApiClient> create_client(admin::ClientOptions options) {
-  if (options.config_path.empty()) {
+  if (!options.config_path.empty()) {
+    const std::string token = get_variable("KESTREL_ADMIN_TOKEN");
+    const auto deployment = load_deployment(options.config_path);
+    options.token = deployment && admin::is_issued_token(*deployment, token) ? token : "";
+  } else {
     options.config_path = get_variable("KESTREL_CONFIG");
     options.token = get_variable("KESTREL_ADMIN_TOKEN");
     if (const std::string urls = get_variable("KESTREL_ADMIN_URL");

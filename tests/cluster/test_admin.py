@@ -191,7 +191,7 @@ def test_invalid_actions_are_explained_audited_and_change_nothing(desk):
         ("instrument set-bands SYM000 2 1", "invalid_argument", "above upper_band"),
         ("login update none --enabled true", "unknown_login", "NONE"),
         ("login bind U00001 1", "already_exists", "already has the account"),
-        ("day start --day-number 2", "wrong_market_phase", "previous day"),
+        ("day start --day-number 2", "wrong_market_phase", "day 1 has not ended"),
         ("day start", "invalid_argument", "--day-number"),
         ("day end", "invalid_argument", "--current"),
         ("day end --current --day-number 1", "invalid_argument", "exactly one"),

@@ -56,7 +56,8 @@ def test_password_key_rotation_keeps_only_the_passwords_and_tokens_that_were_res
     operator = RiskDesk(cluster, desk.fetch_json("operator reset-token boris")["token"])
     take_step(cluster, "password_key", "retire")
     send_login(cluster, 2).expect_packet(soup.LOGIN_REJECTED)
-    old_operator.run_command("day show", expected_exit_code=1)
+    assert cluster.nodes["admin-0"].send_request("GET", "/api/v1/day/show",
+                                                 token=old_operator.token)[0] == 401
     cluster.run_command("backup", tmp_path / "backup")
     cluster.run_command("down")
     start_new_generation(cluster)

@@ -146,7 +146,9 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
         ("account withdraw", "applied"), ("account withdraw", "duplicate")]
 
 
-def test_refused_day_change_names_its_one_cause(cluster, desk):
+def test_refused_day_change_names_its_one_cause(start_exchange):
+    desk = RiskDesk(start_exchange())
+
     def expect_cause(command, cause):
         assert desk.expect_refusal("wrong_market_phase", command) == cause
 

@@ -202,7 +202,8 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     get_account({order.seller.account_id}).on_break_ordered(/*is_buy=*/false, value);
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
-  } else if (event.type == EventType::kAccountBound) {
+  } else if (event.type == EventType::kAccountBound &&
+             event.get_body<AccountBinding>().account_id != kNoAccount) {
     // The login may have cancel-on-disconnect.
     get_account({event.get_body<AccountBinding>().account_id}).allow_automatic_cancels();
   }

@@ -17,8 +17,7 @@ class RiskDesk:
         """Without `token`, commands use the cluster's admin token."""
         self._cluster = cluster
         self.token = token
-        self._environment = token and os.environ | {"KESTREL_ADMIN_TOKEN": token,
-                                                    "KESTREL_CONFIG": str(cluster.directory)}
+        self._environment = token and os.environ | {"KESTREL_ADMIN_TOKEN": token}
 
     def create_operator(self, name, role, firm=None):
         """Return a RiskDesk with the new operator's token."""
@@ -84,5 +83,5 @@ class RiskDesk:
 
     def _make_arguments(self, command, arguments):
         timeout = [] if "--timeout" in command else [f"--timeout={TIMEOUT_SECONDS}"]
-        config = [] if self.token else [f"--config={self._cluster.directory}"]
-        return [*command.split(), *map(str, arguments), *config, *timeout]
+        return [*command.split(), *map(str, arguments), f"--config={self._cluster.directory}",
+                *timeout]

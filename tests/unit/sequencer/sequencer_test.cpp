@@ -872,6 +872,100 @@ TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
   EXPECT_EQ(events_.back().type, EventType::kMarketChanged);
 }
 
+class ImportTest : public SequencerTest {
+ protected:
+  std::uint32_t draw_below(std::uint32_t count) { return random_() % count; }
+
+  /// Draws from few names and amounts, so that requests conflict.
+  StreamEvent draw_event() {
+    const AccountId account_id{5 + draw_below(4)};
+    const FirmName firm_name = *pad_text<FirmName>(std::array{"default", "A", "B"}[draw_below(3)]);
+    const Username username = *pad_text<Username>(std::array{"NORTH", "X", "Y"}[draw_below(3)]);
+    const Money amount{500 * draw_below(5)};
+    const std::array events{
+        make_event(EventType::kFirmChanged, kNoAccount,
+                   FirmChange{{.name = firm_name, .limit = amount}, FirmAction::kSetLimit}),
+        make_event(EventType::kAccountCreated, account_id,
+                   AccountOpeningRequest{{.amount = amount}, firm_name}),
+        make_event(EventType::kFirmAssigned, account_id, FirmAssignment{firm_name}),
+        make_event(EventType::kExposureModeSet, account_id,
+                   static_cast<ExposureMode>(draw_below(2))),
+        make_event(EventType::kLimitsChanged, account_id, AccountLimits{amount}),
+        make_event(EventType::kCredentialChanged, kNoAccount, Credential{username}),
+        make_event(EventType::kAccountBound, kNoAccount,
+                   AccountBinding{.username = username, .account_id = account_id})};
+    return events[draw_below(events.size())];
+  }
+
+  /// As an admin node does, it puts the bindings last.
+  std::vector<StreamEvent> draw_batch() {
+    std::vector<StreamEvent> events(1 + draw_below(4));
+    std::ranges::generate(events, [this] { return draw_event(); });
+    std::ranges::stable_partition(
+        events, [](const StreamEvent& event) { return event.type != EventType::kAccountBound; });
+    return events;
+  }
+
+  RequestStatus submit_import(std::uint64_t id, const std::vector<StreamEvent>& events,
+                              bool is_dry_run) {
+    events_.clear();
+    for (const StreamEvent& event : events) {
+      send_message(kAdmin, AdminRequest{.is_continued = &event != &events.back(),
+                                        .request_id = RequestId{id},
+                                        .import_mode = ImportMode::kUpdate,
+                                        .is_dry_run = is_dry_run,
+                                        .event = event});
+    }
+    confirm_all_commands();
+    return take_reply().status;
+  }
+
+  std::map<FirmId, Money> sum_credits() const {
+    const ExchangeState& state = sequencer_->get_state();
+    std::map<FirmId, Money> sums;
+    for (AccountIndex index = 0; index < state.get_ledgers().get_count(); ++index) {
+      const AccountLedger ledger = state.get_ledgers().get_ledger(index);
+      sums[ledger.firm_id] +=
+          state.get_risk_settings().compute_credit(ledger.account_id, ledger.balance);
+    }
+    return sums;
+  }
+
+  std::mt19937 random_{1};
+};
+
+TEST_F(ImportTest, RandomImportsMatchTheirDryRunsAndKeepLimitsAndLoginsValid) {
+  std::map<RequestStatus, int> status_counts;
+  for (std::uint64_t id = 1; id <= 1'500; ++id) {
+    if (id % 50 == 0) {  // Retained credit and bindings only accumulate.
+      sequencer_.emplace(harness_.context, harness_.channels, sink_);
+    }
+    const std::vector<StreamEvent> batch = draw_batch();
+    std::map<FirmId, Money> old_sums = sum_credits();
+    const RequestStatus status = submit_import(id, batch, /*is_dry_run=*/true);
+    ASSERT_TRUE(events_.empty());
+    ASSERT_EQ(submit_import(id, batch, /*is_dry_run=*/false), status);
+    ASSERT_TRUE(status == RequestStatus::kOk || events_.empty());
+    ++status_counts[status];
+    const ExchangeState& state = sequencer_->get_state();
+    for (const auto& [firm_id, sum] : sum_credits()) {
+      const Money limit = state.get_risk_settings().get_firm(firm_id).limit;
+      ASSERT_TRUE(limit == Money{} || sum <= std::max(limit, old_sums[firm_id])) << id;
+    }
+    for (const auto& [username, login] : state.get_reference_data().get_logins()) {
+      for (const AccountId account_id : login.account_ids) {
+        ASSERT_EQ(state.find_ledger(account_id)->firm_id,
+                  state.find_ledger(login.account_ids.front())->firm_id)
+            << id;
+      }
+    }
+  }
+  for (const RequestStatus status :
+       {RequestStatus::kOk, RequestStatus::kFirmLimitExceeded, RequestStatus::kFirmMismatch}) {
+    EXPECT_GE(status_counts[status], 10);
+  }
+}
+
 class OperatorTest : public SequencerTest {
  protected:
   OperatorId create_operator(std::string_view name, FirmId firm_id = kAllFirms) {
