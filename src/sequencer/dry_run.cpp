@@ -51,10 +51,17 @@ tl::expected<ImportStep, RequestStatus> DryRun::try_request(const AdminRequest& 
     return step;
   }
   const StreamEvent& event = step->event;
-  copy_.publish_event(event);
   if (event.account_id != kNoAccount && event.type != EventType::kLimitsChanged) {
-    credit_request_indexes_[event.account_id] = index;
+    CreditChange& change = credit_changes_[event.account_id];
+    change.request_index = index;
+    if (const auto ledger = copy_.find_ledger(event.account_id)) {
+      const ExposureMode mode = event.type == EventType::kExposureModeSet
+                                    ? event.get_body<ExposureMode>()
+                                    : ledger->limits.exposure_mode;
+      change.max_use = std::max(change.max_use, compute_max_use(*ledger, mode, source_));
+    }
   }
+  copy_.publish_event(event);
   if (event.type == EventType::kFirmAssigned) {
     assignment_request_indexes_[event.account_id] = index;
   }
@@ -96,24 +103,23 @@ void DryRun::add_old_credit(AccountIndex source_index) {
 
 // A lowered balance frees its credit only once the engines have reported the account's use.
 void DryRun::add_credit_change(const AccountLedger& ledger) {
-  const auto request_index = credit_request_indexes_.find(ledger.account_id);
-  if (request_index == credit_request_indexes_.end()) {
+  const auto change = credit_changes_.find(ledger.account_id);
+  if (change == credit_changes_.end()) {
     return;
   }
-  Money credit = ledger.balance;
+  Money credit = std::max(ledger.balance, change->second.max_use);
   Money previous_credit;  // In the account's new firm.
   if (const auto old_ledger = source_.find_ledger(ledger.account_id)) {
     const Money old_credit =
         source_.get_risk_settings().compute_credit(ledger.account_id, old_ledger->balance);
-    credit = std::max(
-        {credit, old_credit, compute_max_use(*old_ledger, ledger.limits.exposure_mode, source_)});
+    credit = std::max(credit, old_credit);
     firm_credits_[to_underlying(old_ledger->firm_id)].increase -= old_credit.units;
     previous_credit = old_ledger->firm_id == ledger.firm_id ? old_credit : Money{};
   }
   FirmCredit& firm_credit = firm_credits_[to_underlying(ledger.firm_id)];
   firm_credit.increase += credit.units;
   if (credit > previous_credit && !firm_credit.request_index) {
-    firm_credit.request_index = request_index->second;
+    firm_credit.request_index = change->second.request_index;
   }
 }
 

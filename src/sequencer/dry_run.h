@@ -27,6 +27,11 @@ class DryRun {
   [[nodiscard]] bool check_result(std::size_t step_index, const RefusalHandler& on_refusal);
 
  private:
+  struct CreditChange {
+    std::size_t request_index = 0;  // Of the last that has changed the balance, mode or firm.
+    Money max_use;                  // The highest bound that a step would retain.
+  };
+
   struct FirmCredit {
     CreditSum old_sum = 0;
     CreditSum increase = 0;
@@ -41,8 +46,7 @@ class DryRun {
   const ExchangeState& source_;
   Genesis genesis_;
   ExchangeState copy_;
-  /// The last request that has changed an account's balance, mode or firm.
-  boost::unordered_flat_map<AccountId, std::size_t> credit_request_indexes_;
+  boost::unordered_flat_map<AccountId, CreditChange> credit_changes_;
   boost::unordered_flat_map<AccountId, std::size_t> assignment_request_indexes_;
   std::vector<FirmCredit> firm_credits_;
   std::map<Username, Login>::const_iterator next_login_;  // Of `source_`.
