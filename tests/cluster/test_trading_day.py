@@ -154,7 +154,7 @@ def test_refused_day_change_names_its_one_cause(start_exchange):
 
     expect_cause("day start --day-number 1", "day 1 has already started")
     expect_cause("day start --day-number 2", "day 1 has not ended")
-    expect_cause("day end --day-number 2", "the open day is 1, not 2")
+    expect_cause("day end --day-number 2", "the open day is 1, not day 2")
     desk.end_day()
     expect_cause("day end --current", "no day is open; the last was day 1")
-    expect_cause("day start --day-number 3", "the next day is 2, not 3")
+    expect_cause("day start --day-number 3", "the next day is 2, not day 3")

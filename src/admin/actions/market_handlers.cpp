@@ -62,8 +62,8 @@ std::string describe_phase_conflict(MarketState market, MarketPhase phase,
   const std::uint32_t expected_number = market.day_number + (is_start ? 1 : 0);
   return day_number.value_or(expected_number) == expected_number
              ? ""
-             : fmt::format("the {} day is {}, not {}", is_start ? "next" : "open", expected_number,
-                           *day_number);
+             : fmt::format("the {} day is {}, not day {}", is_start ? "next" : "open",
+                           expected_number, *day_number);
 }
 
 /// The sequencer has one status for every cause, so this reads the market.
