@@ -67,7 +67,7 @@ std::string describe_phase_conflict(MarketState market, MarketPhase phase,
 }
 
 /// The sequencer has one status for every cause, so this reads the market.
-ApiError explain_phase_refusal(Call& call, ApiError error, MarketPhase phase,
+ApiError explain_phase_refusal(Call& call, const ApiError& error, MarketPhase phase,
                                std::optional<std::uint32_t> day_number) {
   std::string cause;
   if (error.kind.code != nullptr && error.kind.code == std::string_view{"wrong_market_phase"}) {

@@ -899,10 +899,11 @@ class ImportTest : public SequencerTest {
 
   /// As an admin node does, it puts the bindings last.
   std::vector<StreamEvent> draw_batch() {
-    std::vector<StreamEvent> events(1 + draw_below(4));
-    std::ranges::generate(events, [this] { return draw_event(); });
-    std::ranges::stable_partition(
-        events, [](const StreamEvent& event) { return event.type != EventType::kAccountBound; });
+    std::vector<StreamEvent> events;
+    for (std::uint32_t count = 1 + draw_below(4); count > 0; --count) {
+      const StreamEvent event = draw_event();
+      events.insert(event.type == EventType::kAccountBound ? events.end() : events.begin(), event);
+    }
     return events;
   }
 
