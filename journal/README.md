@@ -89,6 +89,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 - [The driver: rings, batching, the clock and the CPU layout](driver.md)
 - [Performance of version 0.1.0](performance-0.1.0.md)
+- [Performance of 0.2.0 to an early 0.4.0](performance-0.2-to-0.4.md)
 - [Who answers, and how often each link sends](pacing.md)
 - [Letting new orders go first](ingress-priority.md)
 - [Refusing orders in an overload](overload.md)

@@ -55,7 +55,7 @@ autogroup's weight is divided among 20 CPUs, which then look nearly idle to the 
 and its autogroup at nice -20, removed that cause. The bench's feed subscriber then lost datagrams, so it was released only
 with a high weight for that thread too.
 
-Smaller steps in a backlog were not resolved here either, and are not released (commit e921a33). Their best run had p50 3.8 and p99 38.
+Smaller steps in a backlog (commit e921a33) were not resolved here either. Their best run had p50 3.8 and p99 38.
 
 ## A second round, with the time budget
 
@@ -74,7 +74,7 @@ of 16.6 there.
 | `SCHED_FIFO` | 3.0, 1.9 | 1.68, 0.74 | 1.00, 0.45 | 125, 82 | Dropped: the kernel takes 5% of each CPU for its other threads, in long slices |
 | Idle-priority spinners, so that no background vCPU halts | 0 | 0.95, 1.29 | 0.50, 0.36 | 38, 43 | Dropped. The guess was that waking vCPUs displace spinning ones; the lone stalls stayed |
 
-A temporary build also tagged each stall with the work in it. Checkpoints, timers and the feed's writes were each under 0.02. Stalls of one node
+A temporary build also tagged each stall with the work in it. Checkpoints, timers and the feed's writes were each at most 0.03. Stalls of one node
 without an event in the guest were 0.5 to 2.9 in all. They were spread over idle and busy steps like the time itself, so they are the host's.
 
 The second host withheld 0.2 to 2.0 CPUs, which decided p99, but not these two causes:
@@ -85,7 +85,7 @@ The second host withheld 0.2 to 2.0 CPUs, which decided p99, but not these two c
 | **A commit time for each command of a backlog** | 0.76, 0.71, 0.89 | 0.55, 0.34, 0.50 | Kept |
 | That, and smaller steps at gateways only | 0.74, 0.84, 0.80 | 0.56, 0.43, 0.53 | Dropped; no gain is resolved |
 | 8 gateways and 5 engines | 0.64 | 0.27 | |
-| That, and the commit times | 0.48, 0.45 | 0.25, 0.20 | |
+| That, and the commit times | 0.48, 0.45 | 0.25, 0.20 | [Not the default](time-budget.md#what-stands-in-the-way). The first run also had smaller steps |
 
 **The commit times make no order faster.** The responder gave all commands of a poll the time at which it had applied the last, which
 overstated the accept latency of the earlier ones. It now reads the clock after each, while more are waiting.

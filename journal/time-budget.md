@@ -83,3 +83,63 @@ other runs. No loop waits for the disk. The other threads do that:
 So the typical order of `pinned` is within 2.5 times the minimal path, and its nodes wait half of the time. Its slowest orders wait for one stopped
 node, and then for that node's backlog. The background CPUs are 90% busy, which delays the feed by milliseconds and makes the kernel move
 its workers to the nodes' CPUs. `fleet` is bound by CPUs: each loop waits for one half of the time, and so does the load generator's schedule.
+
+## Second table: after it
+
+The feed now leaves from the standby, spinning threads have the highest weight, commit times are per command, and gateways and rings are cheaper. The order
+record is on. `pinned` ran three times for 25 s, and `fleet` for 5, 8 and 8 s, without a violation or a refusal. The host withheld 0.10, 0.18 and
+0.07 CPUs, and 0.19, 0.03 and 0.02.
+
+| | `pinned` | `fleet` | Limit of `pinned`: the minimal path on this host |
+|---|---|---|---|
+| Accept p50 | 3.6, 3.6, 3.5 | 378, 346, 307 | 1.4, 1.3 |
+| Accept p99 | 40, 39, 33 | 2,790, 1,370, 1,229 | 12.8, 12.7 |
+| Round trip p99 | 152, 170, 146 | 6,246, 3,994, 4,045 | 40, 41 |
+
+| Phase: typical; slowest 1% | `pinned` | `fleet` |
+|---|---|---|
+| Scheduled time to send | 1.2, 1.2, 1.1; 18, 15, 19 | 606, 525, 720; 633, 446, 622 |
+| **Send to the leader's receive** | 1.9, 2.0, 1.9; 61, 129, 59 | 276, 256, 224; 5,605, 1,509, 1,304 |
+| Of that, p50; p99: in the gateway's socket | | 130, 118, 100; 832, 718, 747 |
+| The gateway's checks | Under 2; 2.0 | 23, 21, 18; 279, 144, 116 |
+| Gateway to leader | Under 2; 7.4, 6.5, 5.9 | 86, 77, 72; 376, 348, 353 |
+| **Leader to backup, apply and accept** | 1.7, 1.6, 1.7; 86, 72, 53 | 100, 89, 83; 446, 220, 381 |
+| Accept to ack | 2.9, 3.1, 2.9; 28, 44, 32 | 946, 872, 810; 1,745, 1,704, 1,439 |
+
+| % computing / sending / waiting for a CPU / for input; busy ns an order | `pinned` | `fleet` |
+|---|---|---|
+| Gateway | 30 / 17 / 0 / 53; 1,430 | 28 / 15 / 54 / 2; 3,640 |
+| Leader, mostly applying while it is idle | 56 / 8 / 0 / 37; 850 | 27 / 5 / 50 / 18; 890 |
+| Responder | 37 / 24 / 0 / 38; 820 | 19 / 19 / 51 / 12; 1,050 |
+| Standby, with the feed's sends | 26 / 15 / 50 / 8; 550 | 11 / 4 / 81 / 4; 420 |
+| Sequencer replica | 13 / 12 / 67 / 8; 250 | 26 / 9 / 52 / 13; 360 |
+
+| CPUs running / waiting for a CPU | `pinned`, on 7 CPUs | `fleet`, on 5 |
+|---|---|---|
+| Disk | 1.1 / 1.8 | 1.2 / 4.6 |
+| Feed: books and compression | 1.0 / 0.9 | 0.9 / 7.8 |
+| UDP threads, account services | 0.6 / 2.7 | 0.1 / 0.3 |
+| The bench's checker and subscriber | 2.3 / 2.3 | 1.9 / 3.3 |
+
+| Why orders took over 20 µs, % of all | `pinned` | With 8 gateways and 5 engines | The minimal path |
+|---|---|---|---|
+| A tick | 0.23, 0.20, 0.20 | 0.19, 0.19, 0.18 | 0.06, 0.05 |
+| Its backlog | 0.94, 0.60, 0.87 | 0.67, 0.46, 0.53 | 0.26, 0.36 |
+| A burst | 0.64, 0.45, 0.52 | 0.24, 0.20, 0.19 | 0 |
+| A preemption | Under 0.05 | Under 0.05 | |
+| A stall of one node, its backlog, and the rest | 1.48, 1.16, 0.87 | 1.66, 1.18, 0.83 | 0.32, 0.21 |
+| All | 3.29, 2.41, 2.46 | 2.76, 2.03, 1.73 | 0.64, 0.61 |
+| Accept p99 | 40, 39, 33 | 71, 42, 31 | 12.8, 12.7 |
+
+## What stands in the way
+
+- **The host's stalls alone reach the allowance of 1%.** Ticks and lone stalls, with the backlog of the latter, cost 1.0 or more in every run. Some
+  of a responder's are its own long batches in a burst. The minimal path has fewer: it drains a backlog twice as fast, and leaves the host more idle cores.
+  Which of the two matters more was not measured.
+- **A tick's backlog takes 25 µs to drain.** That needs more engines or, by estimate, a responder as fast as the minimal path's 260 ns an order in a backlog.
+- **There is no CPU for more engines.** The generator and the checker take 7.3 of the 32. With five engines the share of slow orders fell by 0.4 to 0.7,
+  and the best second had a p99 of 19.4. The runs' p99 did not fall, the feed's rose by half, and on a noisy host the checker got less time and round trips reached
+  15 and 59 ms in two of three runs. So the profile keeps four.
+- `fleet` needs more CPUs than this host has: its gateways are never idle, at 3,600 ns an order against 1,430 on rings.
+
+A host without ticks on the nodes' CPUs and with dedicated cores should remove all rows but the bursts, which are under 1%. That was not available to test.

@@ -7,9 +7,9 @@ Found by: the project's own measurements.
 Symptom: At 3M orders/s, accept p99 is above 20 µs in every configuration; [the manual](../../docs/performance.md) has
 the figures.
 
-Cause: See [the driver](../driver.md).
+Cause: See [the time budget](../time-budget.md#what-stands-in-the-way).
 
-Fix: Not attempted. It is a matter of speed, and no answer is wrong.
+Fix: None reaches it; [the attempts](../long-stalls.md) lowered the tail. It is a matter of speed, and no answer is wrong.
 
 Test: None, because no test asserts speed. `kestrel bench` reports the figure.
 
