@@ -1,6 +1,5 @@
 #include "io/scheduling_weight.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -13,11 +12,7 @@ constexpr int kMinNiceValue = -20;
 
 }  // namespace
 
-void raise_thread_weight() {
-  ::setpriority(PRIO_PROCESS, ::gettid(), kMinNiceValue);
-  const sched_param parameters{.sched_priority = 1};
-  ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
-}
+void raise_thread_weight() { ::setpriority(PRIO_PROCESS, ::gettid(), kMinNiceValue); }
 
 bool raise_session_weight() {
   // Another process's session may be a user's shell.
