@@ -74,7 +74,7 @@ of 16.6 there.
 | `SCHED_FIFO` | 3.0, 1.9 | 1.68, 0.74 | 1.00, 0.45 | 125, 82 | Dropped: the kernel takes 5% of each CPU for its other threads, in long slices |
 | Idle-priority spinners, so that no background vCPU halts | 0 | 0.95, 1.29 | 0.50, 0.36 | 38, 43 | Dropped. The guess was that waking vCPUs displace spinning ones; the lone stalls stayed |
 
-A temporary build also tagged each stall with the work in it. Checkpoints, timers and the feed's writes were each at most 0.03. Stalls of one node
+The last two are in commit 7851cd97. A temporary build also tagged each stall with the work in it. Checkpoints, timers and the feed's writes were each at most 0.03. Stalls of one node
 without an event in the guest were 0.5 to 2.9 in all. They were spread over idle and busy steps like the time itself, so they are the host's.
 
 The second host withheld 0.2 to 2.0 CPUs, which decided p99, but not these two causes:
