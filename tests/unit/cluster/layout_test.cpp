@@ -47,6 +47,19 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
   }
 }
 
+TEST(LayoutTest, HighRateTakesAGatewaysCpuForTheStandbysAndLeavesTheSequencersLeaderAlone) {
+  const ClusterOptions options{.profile = "pinned", .has_ring_clients = true, .expected_rate = 6e6};
+  const Deployment deployment = plan_for_cpus(options, 32).value();
+  EXPECT_EQ(deployment.count_nodes(Role::kGateway), 8U);
+  for (const NodeConfig& node : deployment.nodes) {
+    if (node.cpu) {
+      const bool is_backup = node.id.replica_index >= (node.id.role == Role::kEngine ? 2 : 1);
+      EXPECT_EQ(std::ranges::count(deployment.nodes, node.cpu, &NodeConfig::cpu),
+                is_backup ? 2 : 1);
+    }
+  }
+}
+
 TEST(LayoutTest, CpusNearDeviceInterruptsComeLast) {
   constexpr std::string_view kInterrupts = R"(    CPU0  CPU1  CPU2  CPU3  CPU4  CPU6
  24:     0     0     0     0     7     0  PCI-MSI 1-edge  network
