@@ -95,6 +95,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Refusing orders in an overload](overload.md)
 - [Placing 54 nodes on 32 CPUs](cpu-placement.md)
 - [The cost of a request is its memory accesses](memory-access.md)
+- [What a request costs, and the limit](request-cost.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
 - [Which MAC authenticates packets](packet-authentication.md)
 - [The optimized build](optimized-build.md)

@@ -48,3 +48,20 @@ second had a p99 of 4 to 9 ms, which is the period of the checkpoints. The other
 Nothing was kept. Both ends batch only because they are busy with loopback sends, so a shorter wait at one end becomes a longer one at the
 other. At 3M/s, over half of the round trip precedes the client's `send`. A guess that bare TCP acks were a large cost was wrong: they are
 8 to 19% of the segments. `io_uring` was not tried, because it saves only the entry of [a call that takes 5 µs](transport-system-calls.md).
+
+## The second round: rings
+
+With a cheaper checker, the first profile at 6M orders/s showed three more causes. The optimized build, without the feed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The load threads stored the checker's backlog | 100,000 page faults a second, and up to 27% of their time in the kernel. So the earlier guess was right | [The checker's cost](checker-cost.md) was halved. The faults fell to 0, and the storage is unchanged |
+| Four standbys and two sequencer backups saturated two CPUs | They used 330 of 333 ns an order, and read their logs from disk | A third CPU, from a gateway, above 4M orders/s |
+| A checkpoint copied every unconfirmed message twice, in one step | Every second second had a p99 of 7 to 70 ms, with 1,000 page faults a second in leaders and responders. Without checkpoints, no such period. The queue to a lagging sequencer may have 600,000 trades; its size was not sampled | The checkpoint shares the queues' blocks, and copies them in parts. Its buffer's estimate includes them |
+
+The three were not measured separately. Before them, three runs of 15 s carried 4.1M, 5.6M and 5.9M, the last without checkpoints.
+
+| Gateways, engines, load threads | Seconds | Accept p50, p99 | Round trip p99 | Worst second's accept p99 |
+|---|---|---|---|---|
+| 7, 4, 6 | 12 | 7.6, 63 | 448 | 326 |
+| 6, 5, 5 | 12 | 8.6, 86 | 704 | 157 |
