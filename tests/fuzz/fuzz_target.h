@@ -19,6 +19,7 @@ struct Target {
   std::function<Seeds()> make_seeds;  // Uses the production encoders, so seeds are never stale.
 };
 
+[[nodiscard]] std::vector<Target> list_feed_targets();
 [[nodiscard]] std::vector<Target> list_file_targets();
 [[nodiscard]] std::vector<Target> list_node_targets();
 [[nodiscard]] std::vector<Target> list_text_targets();
