@@ -109,6 +109,7 @@ class DemoMarket:
         raise TimeoutError(f"the market of {SYMBOL} did not advance for {TIMEOUT_SECONDS} s")
 
     def _print_step(self, text: str) -> None:
+        self._wait_steps(1)  # The position may lack the previous step's reports.
         print(f"{SYMBOL}: {text}; the market maker holds {self._maker.position}", flush=True)
 
     def _create_client(self, username: str, account_id: int) -> kestrel.Client:

@@ -31,7 +31,7 @@ the same or a higher price reserved only its limit, and the auction canceled it.
 | Option | Result |
 |---|---|
 | Reserve the surplus only for instruments that have had a call or have a volatility band | The first fix. It missed an instrument's first call |
-| Always reserve it, as a new sell does | Complete, but an account at its limit then waits a round trip for each such replace: `AtLimitTest` `reprices` took 37 ms against its bound of 30. In the history as "Reserve every replace of a sell at the highest band price" |
+| Always reserve it, as a new sell does | Complete, but an account at its limit then waits a round trip for each such replace: `AtLimitTest` `reprices` took 37 ms against its bound of 30. It is commit edd3f471 |
 | Never reserve it outside a known call, and let the engine reject the wrong assumption | Not built. Every client that follows the feed would get rejects at each call's start |
 | Reserve it whenever it fits, and otherwise state the assumption | `reprices` took 31 ms: the surplus in flight delays later requests |
 | **Reserve it if it fits and no request is held. Otherwise set `assumes_no_call`, which gets `stale_control` in a call** | Chosen: 20 ms |
@@ -66,8 +66,9 @@ Python client sent one order at a time during an auction of 500,000 matches. Eac
 | 2,048 | Yes | 15, 15 | 25, 23 | 7.8, 10 | 2.0, 1.7 |
 | **512** | **Yes** | 6.3, 4.8 | 11, 7.9 | 5.9, 5.6 | 3.3, 2.9 |
 
-A halt, a call, a band change and the day's end complete a running auction in one log position, because each promises that no
-trade follows its confirmation. That stalls the engine for the rest of the auction.
+A call, a band change, a halt that cancels orders and the day's end complete a running auction in one log position, because each
+changes what the auction reads. That stalls the engine for the rest of the auction. A plain halt did so too. Now the auction keeps its
+pace, and the engine withholds the confirmation until its end. Confirmations are ordered, so a kill behind such a halt still completes it at once.
 
 ## Smaller decisions
 

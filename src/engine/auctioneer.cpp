@@ -155,6 +155,13 @@ bool Auctioneer::has_due_cross() const {
   });
 }
 
+bool Auctioneer::has_halted_cross() const {
+  return std::ranges::any_of(calls_, [this](const auto& entry) {
+    return statuses_.get_status(entry.first).phase == TradingPhase::kCrossing &&
+           statuses_.has_halt(entry.first);
+  });
+}
+
 void Auctioneer::run_due_work() {
   steps_.add_step([this, unit_count = kUnitsPerEntry]() mutable {
     for (const int end = std::max(unit_count - kUnitsPerStep, 0); unit_count > end;) {

@@ -44,6 +44,8 @@ class Auctioneer {
 
   /// Returns whether run_due_work may start a cross.
   [[nodiscard]] bool has_due_cross() const;
+  /// Returns whether a halt waits for an auction to finish.
+  [[nodiscard]] bool has_halted_cross() const;
   /// Adds a step for one entry's share of the work that is due.
   void run_due_work();
   /// Adds steps that complete the auctions of `scope`, whatever their size.

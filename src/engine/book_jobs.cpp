@@ -214,7 +214,7 @@ void BookJobs::save_state(CheckpointWriter& checkpoint) const {
 
 void BookJobs::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, queues_, desk_cancel_count_, page_account_index_, page_time_);
-  channels_.set_continuous_timer(true);
+  channels_.set_continuous_timer(!queues_.empty());
 }
 
 void BookJobs::Queue::save_state(CheckpointWriter& checkpoint) const {

@@ -173,6 +173,9 @@ void Engine::on_timer(EntryTime time) {
     jobs_.run_page(time.log);
   }
   auctioneer_.run_due_work();
+  if (unconfirmed_commands_.sequence != Sequence{}) {
+    steps_.add_action([this] { complete_commands(); });
+  }
   resume_command();
 }
 
@@ -210,7 +213,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   if (!book_.is_empty() || !auctioneer_.is_empty()) {
     save_section(checkpoint, SectionTag::kAuctionBook, book_, crosses_, auctioneer_);
   }
-  if (!jobs_.is_empty()) {
+  if (!jobs_.is_empty() || unconfirmed_commands_.sequence != Sequence{}) {
     save_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_);
   }
 }
@@ -697,7 +700,9 @@ void Engine::apply_event(const StreamEvent& event) {
   switch (event.type) {
     case EventType::kInstrumentChanged:
       if (const auto instrument = event.get_body<Instrument>(); instrument.tick_size != Price{}) {
-        auctioneer_.finish_crosses({instrument.symbol, instrument.id});
+        if (changes_band(instrument)) {
+          auctioneer_.finish_crosses({instrument.symbol, instrument.id});
+        }
         steps_.add_action([this, instrument] { change_instrument(instrument); });
       }
       return;
@@ -793,6 +798,11 @@ void Engine::on_command(const EngineCommand& command) {
              jobs_.has_cancels(accounts_.find_index(event.account_id))) {
     jobs_.finish_jobs(accounts_.find_index(event.account_id));
   }
+  // Commands are confirmed in order, and a kill must not wait behind a halt.
+  if ((event.type == EventType::kAccountKilled || event.type == EventType::kFirmChanged) &&
+      auctioneer_.has_halted_cross()) {
+    auctioneer_.finish_crosses({});
+  }
   steps_.add_action([this, event] { apply_event(event); });
   // A command without a sequence only repeats reference data, after an upgrade.
   if (event.sequence != Sequence{}) {
@@ -804,7 +814,7 @@ void Engine::on_command(const EngineCommand& command) {
 }
 
 void Engine::complete_commands() {
-  if (jobs_.has_desk_cancels()) {
+  if (jobs_.has_desk_cancels() || auctioneer_.has_halted_cross()) {
     return;
   }
   const UnconfirmedCommands commands = std::exchange(unconfirmed_commands_, {});
@@ -818,16 +828,19 @@ void Engine::complete_commands() {
   }
 }
 
+bool Engine::changes_band(const Instrument& instrument) const {
+  return to_underlying(instrument.id) < market_.get_instruments().size() &&
+         market_.get_rules(instrument.id).get_band() !=
+             PriceRange{instrument.lower_band, instrument.upper_band};
+}
+
 void Engine::change_instrument(const Instrument& instrument) {
   if (instrument.is_delisted()) {
     auctioneer_.close_instrument(instrument.id);
     feed_.delist_instrument(instrument.id);
     return set_instrument(instrument);
   }
-  const std::vector<InstrumentRules>& instruments = market_.get_instruments();
-  const bool is_band_changed = to_underlying(instrument.id) < instruments.size() &&
-                               market_.get_rules(instrument.id).get_band() !=
-                                   PriceRange{instrument.lower_band, instrument.upper_band};
+  const bool is_band_changed = changes_band(instrument);
   set_instrument(instrument);
   if (rule_version_ < RuleVersion::kRelease040) {
     return canceler_.cancel_outside_band(instrument, CancelReason::kReservePrice);

@@ -73,7 +73,7 @@ class Engine : public Service {
     EngineAccount& account;
   };
 
-  /// What waits for BookJobs::has_desk_cancels to become false.
+  /// What waits while BookJobs::has_desk_cancels or Auctioneer::has_halted_cross.
   struct UnconfirmedCommands {
     Sequence sequence{};  // Of the newest; 0 for none.
     Flag has_close = false;
@@ -134,6 +134,7 @@ class Engine : public Service {
   void apply_control(AccountId account_id, Sequence sequence);
   void break_trade(const BreakOrder& order);
   void report_usage(const StreamEvent& event);
+  [[nodiscard]] bool changes_band(const Instrument& instrument) const;
   void change_instrument(const Instrument& instrument);
   void set_instrument(const Instrument& instrument);
   void set_market(const MarketState& market, Sequence sequence);

@@ -44,7 +44,7 @@ void StatusTable::restore_status(const InstrumentStatus& status) { store_status(
 
 bool StatusTable::store_status(InstrumentStatus status) {
   const InstrumentId instrument_id = status.instrument_id;
-  status.is_halted = is_market_halted_ || market_.get_rules(instrument_id).is_halted;
+  status.is_halted = has_halt(instrument_id) && status.phase != TradingPhase::kCrossing;
   const TradingRules rules = rules_.get_rules(instrument_id);
   const bool is_changed = status != get_status(instrument_id);
   if (is_changed || rules != get_rules(instrument_id)) {
@@ -61,7 +61,7 @@ bool StatusTable::store_status(InstrumentStatus status) {
 void StatusTable::publish_feed_state(InstrumentId instrument_id) {
   using enum itch::TradingState;
   const InstrumentStatus status = get_status(instrument_id);
-  if (is_market_halted_ || market_.get_rules(instrument_id).is_halted) {
+  if (has_halt(instrument_id) && status.phase != TradingPhase::kCrossing) {
     feed_.set_trading_state(instrument_id, kHalted);
   } else if (status.phase == TradingPhase::kClosed) {
     feed_.set_trading_state(instrument_id, kHalted, *pad_text<itch::Reason>("CLSD"));

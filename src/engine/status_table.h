@@ -27,7 +27,10 @@ class StatusTable {
     const std::size_t index = to_underlying(instrument_id);
     return index < entries_.size() ? entries_[index].status : InstrumentStatus{instrument_id};
   }
-  /// Sets `is_halted` itself, from the MarketTable and the market's halt.
+  [[nodiscard]] bool has_halt(InstrumentId instrument_id) const {
+    return is_market_halted_ || market_.get_rules(instrument_id).is_halted;
+  }
+  /// Sets `is_halted` itself, to has_halt. A halt lets an executing auction finish first.
   void set_status(InstrumentStatus status);
   /// Applies a change of either halt, or of the rules.
   void refresh_status(InstrumentId instrument_id) { set_status(get_status(instrument_id)); }

@@ -8,7 +8,7 @@ namespace kestrel {
 
 void TradingCommands::apply_action(const TradingAction& action) {
   using enum TradingAction::Kind;
-  if (action.kind == kHalt || action.kind == kCall) {
+  if (action.cancels_orders || action.kind == kCall) {
     auctioneer_.finish_crosses(action.scope);
   }
   if (action.scope.is_market() && action.kind != kUncross) {

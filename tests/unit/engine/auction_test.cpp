@@ -354,6 +354,33 @@ TEST_P(LargeAuctionTest, OtherInstrumentsTradeDuringItAndAHaltCompletesIt) {
   EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 0);
 }
 
+TEST_P(LargeAuctionTest, HaltWithoutCancelsIsConfirmedAfterItUnlessAKillFollows) {
+  const auto is_confirmed = [this] {
+    return harness_.peek_messages<CommandApplied>(make_sequencer_node()).back().sequence ==
+           Sequence{sequence_};
+  };
+  apply_action({kScope, kCall});
+  enter_random_orders(true);
+  apply_action({kScope, kUncross});
+  Instrument instrument = kInstrument;
+  instrument.is_halted = true;
+  if (GetParam() % 2 == 0) {
+    apply_event(EventType::kInstrumentChanged, instrument);
+  } else {
+    apply_action({kMarketScope, kHalt});
+  }
+  ASSERT_EQ(get_status().phase, TradingPhase::kCrossing);
+  EXPECT_FALSE(is_confirmed() || get_status().is_halted);
+  if (GetParam() % 4 < 2) {
+    apply_event(EventType::kAccountKilled, EpochChange{Epoch{9}}, AccountId{0});
+  } else {
+    advance_time(0s);
+  }
+  auction_.run_auction();
+  EXPECT_EQ(get_status().auction_quantity, auction_.quantity);
+  EXPECT_TRUE(is_confirmed() && get_status().is_halted);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeAuctionTest, testing::Range(0, 8));
 
 }  // namespace
