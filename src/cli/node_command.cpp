@@ -125,16 +125,6 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
       }));
     }
   }
-  if constexpr (requires { node->get_replica(); }) {
-    runtime.follow_role([&replica = std::as_const(*node).get_replica(),
-                         &metrics = runtime.get_context().metrics](ClockReading now) {
-      return ReplicaPlacement::ReplicaStatus{
-          .leader_index = replica.get_leader_index(),
-          .is_serving =
-              replica.is_leader() ? replica.is_leadership_confirmed(now) : replica.is_serving(),
-          .is_healthy = metrics.is_healthy()};
-    });
-  }
   return runtime.run(*node);
 }
 

@@ -9,7 +9,6 @@
 #include "io/event_loop.h"
 #include "io/http_server.h"
 #include "io/json_logging.h"
-#include "io/replica_placement.h"
 #include "storage/disk.h"
 
 namespace kestrel {
@@ -37,9 +36,6 @@ class NodeRuntime {
   /// thread.
   void add_task_route(const std::string& path, std::function<void()> task);
 
-  /// A replica calls it before `run`. See ReplicaPlacement.
-  void follow_role(std::function<ReplicaPlacement::ReplicaStatus(ClockReading)> read_status);
-
   /// Listens on the node's client port.
   [[nodiscard]] Result<std::unique_ptr<ClientServer>> open_client_server();
   /// Opens the node's data directory. The runtime's destructor completes pending operations.
@@ -66,7 +62,6 @@ class NodeRuntime {
   Genesis genesis_;
   std::size_t descriptor_limit_ = 0;
   std::vector<int> background_cpus_;
-  std::optional<ReplicaPlacement> placement_;
   std::mutex reload_mutex_;  // A signal and a request can reload at once.
   Metrics metrics_;
   std::unique_ptr<Disk> disk_;
