@@ -132,7 +132,11 @@ bool LoadThread::receive_reports() {
 bool LoadThread::receive_socket_events() {
   const std::span<epoll_event> events = context_.sockets.epoll.wait(events_);
   for (const epoll_event& event : events) {
-    sessions_[event.data.u64]->on_socket_event(event.events, input_buffer_);
+    LoadSession& session = *sessions_[event.data.u64];
+    session.on_socket_event(event.events, input_buffer_);
+    if (!session.get_client().is_logged_in() && phase_ == Phase::kLoad) [[unlikely]] {
+      reconnecting_indexes_.insert(event.data.u64);
+    }
   }
   return !events.empty();
 }
@@ -169,6 +173,10 @@ void LoadThread::on_tick() {
     timer_index_ = (timer_index_ + 1) % sessions_.size();
     sessions_[timer_index_]->run_timers(input_buffer_, is_flush_queued_[timer_index_]);
   }
+  std::erase_if(reconnecting_indexes_, [this](std::size_t index) {
+    sessions_[index]->run_timers(input_buffer_);
+    return sessions_[index]->get_client().is_logged_in();
+  });
   progress_.ready_move_count = context_.unready_account_count == 0 ? move_count_ : SIZE_MAX;
   if (++tick_count_ % kTicksPerPhaseCheck == 0 && progress_.completed_phase != phase_ &&
       is_phase_complete()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <set>
 
 #include "bench/load_control.h"
 #include "bench/load_plan.h"
@@ -68,6 +69,8 @@ class LoadThread final : private OrderView {
   Phase phase_ = Phase::kNone;
   MonotonicTime next_tick_time_{};
   std::uint64_t tick_count_ = 0;
+  /// Their timers run on every tick. A turn among thousands would add to their outage.
+  std::set<std::size_t> reconnecting_indexes_;
   std::size_t timer_index_ = 0;
   std::size_t move_count_ = 0;
   std::uint64_t request_count_ = 0;
