@@ -38,3 +38,12 @@ the gateway's receive buffer, which grows to 6 MiB: on four CPUs, the median ord
 With one gateway in `pinned` and 4.5M orders/s for 10 s, goodput was 492,000, 479,000 and 847,000 before, and 607,000, 729,000 and 992,000 with this and
 [the changes against storms](failover-storms.md), alternately. Steal was 9 to 16% in the first two pairs and 0 in the last. That series did not
 measure the capacity; `benchmarks/overload.py` now does.
+
+## A flood that starves the gateway's other input
+
+At three times the capacity of one gateway on rings (1.55M orders/s), goodput fell to 75,000/s, and 2.3 million orders got `stream_gap` (steal 0.0%).
+A round read 4 KiB from each of 160 clients, but only 16 records from each engine and from the sequencer. Answers and the stream fell ever further
+behind. After 20 ms without an answer an engine counts as stalled, which lifts the sessions' windows, so the gateway read still more.
+
+A batch of ring clients now ends after 16 KiB, and the next continues the pass. After a full batch, the nodes' rings are read until they are empty, as the
+sockets already were. On four CPUs of a loaded host, one pair of runs had 229,626 refusals and 505 timeouts before, and none and 26 afterwards, with nine times the goodput.

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <deque>
+
 #include "client/client_socket.h"
 #include "test_network.h"
 
@@ -57,6 +59,29 @@ TEST_F(RingServerTest, DeliversDataBeforeDisconnectAndReusesId) {
     client_.close();
     EXPECT_EQ(serve_clients(), "order[disconnect]");
   }
+}
+
+TEST_F(RingServerTest, FloodingClientsTakeTurnsInBoundedBatches) {
+  constexpr std::size_t kRecordSize = RingConnection::kMaxRecordSize;
+  std::deque<ClientSocket> clients;
+  for (char letter = 'a'; letter <= 'h'; ++letter) {
+    ClientSocket& client =
+        clients.emplace_back(std::vector<ClientSocket::Address>{{address_.native, true}});
+    client.connect(0);
+    ASSERT_EQ(serve_clients(), "[connect]");
+    ASSERT_TRUE(client.read(buffer_));
+  }
+  for (char letter = 'a'; ClientSocket & client : clients) {
+    ASSERT_EQ(client.write(to_payload(std::string(2 * kRecordSize, letter++))), 2 * kRecordSize);
+  }
+  const auto list_served_clients = [this] {
+    std::string letters = serve_clients();
+    letters.erase(std::ranges::unique(letters).begin(), letters.end());
+    return letters;
+  };
+  EXPECT_EQ(list_served_clients(), "abcde");
+  EXPECT_EQ(list_served_clients(), "fgh");
+  EXPECT_EQ(list_served_clients(), "abcde");
 }
 
 TEST_F(RingServerTest, ClientReadsOutputBeforeTheClose) {
