@@ -156,9 +156,14 @@ void FeedWriter::write_directory() {
   if (begin_ > 0 && begin_ >= buffer_.size() / 2) {
     std::copy(buffer_.data() + begin_, buffer_.data() + end_, buffer_.data());
     end_ -= std::exchange(begin_, 0);
-  } else {
-    buffer_.resize(std::max(kMinBufferSize, 2 * buffer_.size()));
+    return;
   }
+  // Doubling a starved sink's backlog would copy and page in all of it within one order.
+  constexpr std::size_t kReservedSize = 256 << 20;  // Only address space, until it is used.
+  if (buffer_.size() >= 4 * kMinBufferSize) {
+    buffer_.reserve(kReservedSize);
+  }
+  buffer_.resize(buffer_.size() + kMinBufferSize);
 }
 
 }  // namespace kestrel
