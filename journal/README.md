@@ -27,6 +27,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Rules that only an engine can apply](engine-rules.md)
 - [Long commands in slices, and the single request](engine-slices.md)
 - [Large books are restated and canceled in pages](paged-books.md)
+- [Replicas keep their CPUs after a failover](replica-placement.md)
+- [Faults at peak load: every run](fault-table.md)
 - [The engine count is replicated state](engine-count.md)
 - [The order book's layout](order-book.md)
 - [Order indexes without searches or pauses](order-indexes.md)

@@ -1,26 +1,30 @@
 # K21: one large account's login stalls other accounts at its engines
 
-Status: open, for the gateway and the engine. It is a delay; no answer is wrong and nothing is lost.
+Status: mostly fixed by [paged books](../paged-books.md). The target of 10 ms for every bystander's order is not shown met. It is a delay; no
+answer is wrong and nothing is lost.
 
 Found by: the project's records; a model tester reproduced it.
 
-Symptom: While an engine restates 500,000 orders for a login, other accounts' orders wait over 200 ms. A gateway also
-drains a long hold queue, and scans a book for a held Mass Cancel, in one step.
+Symptom: While an engine restated 500,000 orders for a login, other accounts' orders waited over 200 ms.
 
-Cause: A fence takes effect at one log position, so the engine applies no later entry until it has restated the whole
-book.
+Cause: A fence takes effect at one log position, so the engine applied no later entry until it had restated the whole book. The
+gateway then read the whole burst before any other answer. A kill, a mass cancel and the close did the same.
 
-Fix: None. The stall was measured, to look for a local cause. On a busy machine, a login with 500,000 orders took about
-100 ms of CPU at the engine and 200 ms at the gateway. A bystander waited 253 to 357 ms at that gateway, where its
-answer follows the restatement in the channel, and 53 to 179 ms at another (three logins each). No function has over 11%
-of the profile, so only paging can help, and it would have to follow the gateway's progress. Restating in pages between
-other commands needs each order to be restated before its first change, and so a cursor and a mark for each order in the
-checkpoint. That is a new stored format and a new replicated rule, for a gain in latency only. A session is now paused
-above 1,024 held requests that advance, which shortens those queues.
+Fix: Such work runs in pages that follow the gateway's confirmations. The commands that [still take one step](../paged-books.md#what-still-takes-one-step)
+remain, and a gateway still scans a book in one step for a Mass Cancel that waits behind held orders, and for a position limit's first count.
 
-Test: `test_engine_serves_other_accounts_while_it_restates_a_large_book` in tests/cluster/test_engine_stalls.py, marked
-as expected to fail.
+`huge-books` at 3M orders/s has a mass cancel, a move and a kill of 1M orders each. These are all of its runs:
 
-Cost: None.
+| Code | Profile | Steal | Bystanders' longest round trip, ms | Worst second's p99, ms |
+|---|---|---|---|---|
+| One step | `pinned` | 0.0% | 425 | 338 |
+| Pages | `pinned` | 0.3% | 88 | 47 |
+| Pages, with a probe for long polls | `fleet` | 0.0% | 90 | 11, and 7 to 10 in the other seconds |
+| | `pinned` | 3.0% | 2,402, with 3.3M refusals from before the first of the three | 1,625 |
 
-Benchmark: the row `huge-books` of `benchmarks/fault_table.py`.
+In `fleet`, no poll computed for over 7 ms, and the longer ones were of two replicas that had lost their shared CPU. In the run with 3% steal, engines
+spent up to 860 ms in the growth of a vector on the order path, probably the feed's buffer, which no longer doubles.
+
+Test: tests/unit/engine/book_jobs_test.cpp, and half of the simulator's seeds.
+
+Cost: One branch for each request. While a job exists, each order of that engine first visits the makers that it can meet.

@@ -1,9 +1,10 @@
 # peak-1: at peak load on a busy host, one crash turns into lasting refusals and elections
 
-Status: open, with K19. One of its loops is fixed: [slow-disk-handover](slow-disk-handover.md).
+Status: open for `fleet` on a host that withholds CPU time, with K19. On a quiet host no crash, pause or partition refused an order
+in [the newest runs](../fault-table.md). One of its loops was [slow-disk-handover](slow-disk-handover.md).
 
-The [catch-up](../catch-up.md), [disk stall](../disk-stalls.md) and [repair](../repair-storm.md) loops have fixes, but a busy host
-still refuses orders. These are single runs of `benchmarks/fault_table.py`, with a GCC build. No run had a wrong answer.
+The [catch-up](../catch-up.md), [disk stall](../disk-stalls.md) and [repair](../repair-storm.md) loops have fixes, and
+[moving replicas between CPUs](../replica-placement.md) made it worse. These earlier figures are single runs of `benchmarks/fault_table.py`, with a GCC build. No run had a wrong answer.
 
 | Row | Profile | Steal | Refused | Outage, ms | Healthy, s |
 |---|---|---|---|---|---|

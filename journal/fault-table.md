@@ -1,0 +1,51 @@
+# Faults at peak load: every run
+
+These are single runs of the rows of `benchmarks/fault_table.py`, at 3M orders/s with the optimized build on 32 vCPUs. A script also read every node's
+status twice a second. "4%" means that real-time processes took that share of every CPU, in slices of 1 to 20 ms. No run that reported had a wrong answer.
+The target is the worst of five runs, which no row has had.
+
+| Row | Profile | Steal | Refused | Outage, ms | Healthy, s |
+|---|---|---|---|---|---|
+| At e88c0fa | | | | | |
+| `sequencer-crash` | `pinned`, `fleet` | 0.1%, 0.0% | 0, 0 | 9, 151 | 4, 4 |
+| | `fleet` | 0.0% | No report in 45 s; no gap reject was sampled | | 12.5 |
+| `engine-crash` | `pinned`, `fleet` | 0.0% | 0, 0 | 6, 27 | 3, 3 |
+| `sequencer-pause` | `pinned`, `fleet` | 0.0% | 0, 0 | 13, 11 | |
+| `engine-pause` | `fleet` | 0.0% | 0 | 68 | |
+| `partition` | `pinned`, `fleet` | 0.0% | 0, 0 | 62, 231 | |
+| `gateway-crash` | `pinned`, `fleet` | 0.0% | 0, 0 | 109, 48 | |
+| `gateway-crash-sessions` | `fleet` | 0.0% | 0 | 3,335 | |
+| With the shorter detection below | | | | | |
+| `partition` | `fleet` | 0.7% | 0 | 97 | |
+| `sequencer-crash-late` | `pinned` | 1.0% | No report in 40 s; no gap reject was sampled | | 11 |
+| `sequencer-crash`, 4% | `pinned` | 0.6% | 0 | 61 | 4 |
+| | `fleet` | 1.0% | Over 50,000; no report in 40 s | | 18 or more |
+| `engine-crash`, 4% | `fleet` | 0.8% | 0 | 247 | 4 |
+| `sequencer-pause`, 4% | `fleet` | 0.3% | 564 | 178 | |
+| `partition`, 4% | `pinned` | 1.0% | 0 | 50 | |
+| With packed stream packets, and no fetch of late ones | | | | | |
+| `sequencer-crash`, 4% | `fleet` | 0.1%, 0.0% | 0, 0 | 241, 56 | 3, 3 |
+
+[Moving replicas](replica-placement.md) has the runs of that design. Three runs with a probe for long polls were lost to a slow symbol lookup.
+
+## Causes
+
+- **`partition`, 231 ms.** The bench drops the leader's input first, and its output only once every other node has the rule. A leader that receives
+  nothing waited 210 ms before its backups' timeouts began, so that a lossy link would cause no election. Total silence now counts after three heartbeats.
+- **Refusals in `fleet` with 4%.** All were `stream_gap`. The new leader shares a saturated CPU with four engine backups, and published late. Gateways fetched what
+  a backup had named, and those repairs took more of the same two CPUs.
+- **No report.** Every node was healthy in two of those runs. Probably the checker, which gets only idle CPU time, had yet to finish.
+- **`sequencer-crash-late`.** The journal's backfill took 8.5 s: 3.5 s of fetched events, and then closed files at about 130 MB/s.
+- **40,000 sessions.** The generator's five threads are the limit: it sent up to 100 ms late even at 100,000 orders/s. It also ran a session's timers, and so its
+  reconnect, only once in a pass over 8,000. At that rate the outage was 2,036 ms before that was fixed (steal 0.3%), and 424 ms afterwards (0.0%). No other session timed out.
+
+## Thirty minutes at 300,000 orders/s
+
+Both runs had four CPUs of a host with a load average of 50 to 130, which also ran builds and tests, so their delays say little. Faults began after ten minutes.
+
+| Run | Result |
+|---|---|
+| At e88c0fa; steal 1.3% | Stopped after 28 minutes and 55 faults, at its limit of 24 GB of disk, and so without a verdict |
+| With paged books, and no order record; steal 0.07% | No violation, wrong refusal or unanswered request. 0.26% of the 360M measured requests were refused, and the median round trip was 0.7 s. 34 faults recovered. After the next four, which ran together, a sequencer with an empty disk needed about two minutes for 2.9 GB of journal, so the run failed and injected no more |
+
+No node's memory exceeded 380 MB. With its 237M events, the cluster restarted in 3.9 s, and a backup of 6.5 GB took 23 s. No second size was timed.
