@@ -7,7 +7,7 @@ every CPU taken in slices of 1 to 20 ms, a crash and a pause each ended in `stre
 
 ## What was tried
 
-Commit COMMIT moves each event loop with its role: the leader to replica 0's CPU, its successor to replica 1's, and a replica that catches up to the
+Commit e12d277b moves each event loop with its role: the leader to replica 0's CPU, its successor to replica 1's, and a replica that catches up to the
 background CPUs. These runs are at 3M orders/s in `fleet`, with the 4% and at most 0.2% of steal. The first four alternated, on one build.
 
 | Fault | Replicas move | Refused | Outage, ms | Healthy, s |
