@@ -19,7 +19,7 @@ file(CONFIGURE OUTPUT generated/fix44.inc CONTENT "R\"xml(@dictionary@)xml\"\n" 
 target_include_directories(kestrel_fix_engine PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 install(FILES dictionary/LICENSE TYPE DOC RENAME LICENSE.quickfix)
 
-kestrel_add_library(fix kestrel_client kestrel_fix_engine SQLiteCpp)
+kestrel_add_library(fix kestrel_client kestrel_fix_engine kestrel_io SQLiteCpp)
 
 # A separate executable, so that nodes do not load QuickFIX and its dependencies.
 add_executable(kestrel-fix main/main.cpp)

@@ -120,7 +120,7 @@ void Adapter::poll_gateway(Connection& connection) {
 /// A login at a gateway takes the account, so it must not start for a Logon that will be refused.
 /// Logons with different passwords do not wait for each other: a wrong one cannot block a login.
 void Adapter::start_session(Connection& connection, const LogonCredentials& credentials) {
-  for (Connection* other : find_connections(trim_text(credentials.username))) {
+  for (Connection* other : find_connections(credentials.username)) {
     if (other->is_serving()) {
       // The client may have closed that connection, behind input that is yet to be read.
       return other->get_socket_empty_time() >= connection.get_logon_time() + kCloseDelay
@@ -132,7 +132,8 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
       return connection.postpone_logon("another connection of the login is in progress");
     }
   }
-  if (!logon_throttle_.start_attempt(connection.get_address(), credentials.username,
+  if (!logon_throttle_.start_attempt(connection.get_address(),
+                                     pad_text<Username>(credentials.username).value(),
                                      context_.now.monotonic)) {
     return connection.postpone_logon("too many failed logons");
   }

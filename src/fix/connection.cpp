@@ -105,12 +105,14 @@ std::optional<bool> Connection::update_reading_pause() {
 
 const Logon* Connection::read_logon() {
   if (state_ == State::kAwaitingLogon && !input_.is_empty()) {
-    if (const Result<Logon> logon = parse_logon(input_.get_first_message(), context_.now)) {
+    const Result<Logon> logon = parse_logon(input_.get_first_message(), context_.now);
+    if (const Result<> result =
+            logon.map(&Logon::credentials).and_then(check_gateway_credentials)) {
       logon_ = *logon;
       logon_time_ = context_.now.monotonic;
       state_ = State::kAwaitingAttempt;
     } else {
-      close(logon.error().message);
+      close(result.error().message);
     }
   }
   return state_ == State::kAwaitingAttempt ? &*logon_ : nullptr;
@@ -306,14 +308,8 @@ void Connection::close(const std::string& reason) {
 
 void Connection::refuse_logon(const std::string& reason) {
   state_ = State::kFinished;
-  const Message logon = parse_message(input_.is_empty() ? "" : input_.get_first_message().text);
-  const std::string client_comp_id = get_field(logon, Tag::kSenderCompId, "UNKNOWN");
-  spdlog::info("refusing the logon of {:.16}: {:.200}", client_comp_id, reason);
-  context_.logon_refusal_count.add();
-  // An initiator counts this Logout, and would later skip a stored report unless it resets.
-  if (get_field(logon, Tag::kResetSeqNumFlag) == "Y") {
-    output_ += format_logon_refusal(client_comp_id, reason, context_.now.wall);
-  }
+  output_ +=
+      fix::refuse_logon(context_, input_.is_empty() ? "" : input_.get_first_message().text, reason);
 }
 
 }  // namespace kestrel::fix

@@ -130,6 +130,9 @@ constexpr const char* kConvertVersion5Tables = R"(
   ALTER TABLE logins ADD granted_epoch DEFAULT 0;
   DELETE FROM deferred_messages WHERE queue NOT IN (0, 2);
   ALTER TABLE orders ADD imported_reference DEFAULT 0;
+  CREATE TABLE drop_copies (
+    username PRIMARY KEY, firm, day_number, run_number, cursor, positions, last_event_time,
+    resend_time) WITHOUT ROWID;
   CREATE TABLE suspended_symbols (username, symbol, PRIMARY KEY (username, symbol)) WITHOUT ROWID;
   CREATE TABLE executions (
     username, day_index, execution_id, order_key,

@@ -161,12 +161,16 @@ std::optional<StoredRequest> LoginStore::find_request(const std::string& client_
   if (!day_index) {
     return std::nullopt;
   }
-  std::optional<Order> order = get_first_order(
-      query_orders("SELECT * FROM orders WHERE username = ? AND order_key = ?", order_key));
+  std::optional<Order> order = find_order(order_key);
   const bool is_in_scope = day_index == state_.day_index || (order && order->is_open());
   return StoredRequest{std::move(order),
                        rejection.text.empty() ? std::nullopt : std::optional{rejection},
                        is_in_scope};
+}
+
+std::optional<Order> LoginStore::find_order(std::uint64_t key) {
+  return get_first_order(
+      query_orders("SELECT * FROM orders WHERE username = ? AND order_key = ?", key));
 }
 
 std::optional<Order> LoginStore::find_open_order(OrderId order_id) {

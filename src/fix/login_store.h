@@ -60,6 +60,7 @@ class LoginStore {
   [[nodiscard]] std::optional<DeferredRequest> pop_deferred_request();
 
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
+  [[nodiscard]] std::optional<Order> find_order(std::uint64_t key);
   /// Finds the open order whose current or pending terms have `order_id`. Closed orders are
   /// excluded, because another trading day may reuse their UserRefNums.
   [[nodiscard]] std::optional<Order> find_open_order(OrderId order_id);
@@ -95,6 +96,7 @@ class LoginStore {
                        const DayOrigin& origin = {});
   /// Stores `account_id`. Returns whether the login's rows are known to be of another account.
   [[nodiscard]] bool update_account_id(AccountId account_id);
+  [[nodiscard]] bool has_account_id() const { return state_.account_id != kNoAccount; }
   /// Records that `order` has been live on the current day, or on the one that has just started.
   void assign_current_day(Order& order);
   /// An engine has accepted `order_id`, as an order or a replace.

@@ -1,5 +1,7 @@
 #include "fix/logon.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cctype>
 #include <climits>
@@ -42,16 +44,7 @@ Result<LogonCredentials> parse_credentials(const Message& fields) {
   if (get_field(fields, Tag::kUsername) != sender) {
     return make_field_error(fields, Tag::kUsername, fmt::format("'{}'", sender));
   }
-  const auto username = pad_text<Username>(sender);
-  if (!username || !is_canonical_username(sender)) {
-    return make_error("Username (553) '{}' is not 1 to {} characters in upper case", sender,
-                      sizeof(Username));
-  }
-  const auto password = pad_text<Password>(get_field(fields, Tag::kPassword));
-  if (!password) {
-    return make_error("Password (554) exceeds {} characters", sizeof(Password));
-  }
-  return LogonCredentials{*username, *password};
+  return LogonCredentials{sender, get_field(fields, Tag::kPassword)};
 }
 
 /// Checks the fields that `Logon` does not keep.
@@ -94,8 +87,8 @@ Result<Logon> parse_logon(const InboundMessage& input, ClockReading now,
   KESTREL_RETURN_IF_ERROR(check_logon(decoded));
   Message& fields = decoded.fields;
   if (session_credentials != nullptr) {
-    fields.emplace(Tag::kUsername, trim_text(session_credentials->username));
-    fields.emplace(Tag::kPassword, trim_text(session_credentials->password));
+    fields.emplace(Tag::kUsername, session_credentials->username);
+    fields.emplace(Tag::kPassword, session_credentials->password);
   }
   const Result<LogonCredentials> credentials = parse_credentials(fields);
   KESTREL_RETURN_IF_ERROR(credentials);
@@ -129,6 +122,18 @@ Result<Logon> parse_logon(const InboundMessage& input, ClockReading now,
   return logon;
 }
 
+Result<> check_gateway_credentials(const LogonCredentials& credentials) {
+  if (credentials.username.size() > sizeof(Username) ||
+      !is_canonical_username(credentials.username)) {
+    return make_error("Username (553) '{}' is not 1 to {} characters in upper case",
+                      credentials.username, sizeof(Username));
+  }
+  if (credentials.password.size() > sizeof(Password)) {
+    return make_error("Password (554) exceeds {} characters", sizeof(Password));
+  }
+  return {};
+}
+
 bool has_accurate_sending_time(const Message& fields, const InboundMessage& input,
                                ClockReading now) {
   const Duration wait_duration = now.monotonic - input.min_receive_time;
@@ -137,12 +142,20 @@ bool has_accurate_sending_time(const Message& fields, const InboundMessage& inpu
          time <= format_timestamp(now.wall + kMaxClockSkew);
 }
 
-std::string format_logon_refusal(const std::string& target_comp_id, const std::string& reason,
-                                 WallTime now) {
+std::string refuse_logon(AdapterContext& context, const std::string& text,
+                         const std::string& reason) {
+  const Message logon = parse_message(text);
+  const std::string target_comp_id = get_field(logon, Tag::kSenderCompId, "UNKNOWN");
+  spdlog::info("refusing the logon of {:.16}: {:.200}", target_comp_id, reason);
+  context.logon_refusal_count.add();
+  // An initiator counts this Logout, and would later skip a stored report unless it resets.
+  if (get_field(logon, Tag::kResetSeqNumFlag) != "Y") {
+    return "";
+  }
   return encode_message({{Tag::kMsgType, message_type::kLogout},
                          {Tag::kMsgSeqNum, "1"},
                          {Tag::kSenderCompId, kAdapterCompId},
-                         {Tag::kSendingTime, format_timestamp(now)},
+                         {Tag::kSendingTime, format_timestamp(context.now.wall)},
                          {Tag::kTargetCompId, target_comp_id},
                          {Tag::kText, reason}});
 }

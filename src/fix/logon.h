@@ -9,6 +9,7 @@
 #include "core/padded_text.h"
 #include "core/result.h"
 #include "core/time.h"
+#include "fix/adapter_context.h"
 #include "fix/engine/message.h"
 
 namespace kestrel::fix {
@@ -17,8 +18,8 @@ namespace kestrel::fix {
 inline constexpr Duration kMaxClockSkew = 120s;
 
 struct LogonCredentials {
-  Username username;
-  Password password;
+  std::string username;
+  std::string password;
 
   bool operator==(const LogonCredentials&) const = default;
 };
@@ -32,19 +33,23 @@ struct Logon {
   std::optional<int> next_expected_number;
 };
 
-/// Validates a Logon. A gateway verifies the credentials. For a Logon within a session, they must
+/// Validates a Logon, but not its credentials. For a Logon within a session, they must
 /// be absent or equal `session_credentials`.
 [[nodiscard]] Result<Logon> parse_logon(const InboundMessage& input, ClockReading now,
                                         const LogonCredentials* session_credentials = nullptr);
+
+/// Fails unless `credentials` fit a login at a gateway.
+[[nodiscard]] Result<> check_gateway_credentials(const LogonCredentials& credentials);
 
 /// Returns whether the SendingTime of `fields`, which are those of `input`, is within the permitted
 /// clock skew. A wait in this host is no skew.
 [[nodiscard]] bool has_accurate_sending_time(const Message& fields, const InboundMessage& input,
                                              ClockReading now);
 
-/// Returns a Logout that belongs to no session, and so uses none of its sequence numbers.
-[[nodiscard]] std::string format_logon_refusal(const std::string& target_comp_id,
-                                               const std::string& reason, WallTime now);
+/// Logs and counts the refusal of a connection whose first message is `text`. Returns its output:
+/// at most a Logout that belongs to no session, and so uses none of its sequence numbers.
+[[nodiscard]] std::string refuse_logon(AdapterContext& context, const std::string& text,
+                                       const std::string& reason);
 
 /// Limits the logons that do not succeed, for each client address and for each pair of address and
 /// username. Failures from one address never delay another, so they cannot lock a login out.

@@ -43,6 +43,14 @@ std::optional<ouch::ExecutionCursor> find_start_cursor(
   return cursor;
 }
 
+/// Both return the ExecID of the report.
+std::string get_report_id(const ouch::Executed& report) {
+  return format_execution_id(report.match_number, report.get_sided_liquidity());
+}
+std::string get_report_id(const ouch::BrokenTrade& report) {
+  return make_trade_cancel(std::nullopt, report).at(Tag::kExecId);
+}
+
 /// Returns whether an order with `terms` could have had the execution `report`.
 bool is_possible_execution(const Order& order, const OrderTerms& terms,
                            const ouch::Executed& report) {
@@ -155,6 +163,13 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
           get_counter_generation(to_underlying(marker.day_start_sequence.value_or(Sequence{}))),
       .start_time = reconciliation.day_start.time};
   day_start_ = reconciliation.day_start;
+  // Only rebuild_state stores an account without a cursor. Its rows have every execution up to
+  // some time of their day, and this session restates only the current day's.
+  const bool is_rebuilt = !cursor && store_.has_account_id();
+  const bool is_rebuilt_today = is_rebuilt && store_.get_trading_day() == marker.trading_day &&
+                                store_.get_generation() == origin.generation;
+  reconciliation.is_history_unavailable |=
+      is_rebuilt && !is_rebuilt_today && !store_.load_open_orders(0, 1).empty();
   reconciliation.has_account_changed =
       marker.account_id && store_.update_account_id(*marker.account_id);
   reconciliation.is_history_unavailable |= reconciliation.has_account_changed;
@@ -169,7 +184,8 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   bool may_lack_earlier_days = false;
   if (!cursor) {  // Only today's executions are restated. A cursor's generation hides earlier ones.
     cursor = find_start_cursor(reconciliation.missed_executions, marker, origin.generation);
-    may_lack_earlier_days = marker.trading_day > 1 && cursor != ouch::ExecutionCursor{};
+    may_lack_earlier_days =
+        !is_rebuilt_today && marker.trading_day > 1 && cursor != ouch::ExecutionCursor{};
   }
   reconciliation.is_cursor_contiguous =
       cursor && !origin.has_new_cursor_generation && !reconciliation.is_history_unavailable;
@@ -301,7 +317,10 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
   for (std::size_t count = 0;
        (count < slice_size_ || !reconciliation.is_cursor_contiguous) && !executions.empty();
        ++count) {
-    if (const auto* const report = std::get_if<ouch::Executed>(&executions.front())) {
+    if (store_.find_executed_order(std::visit(
+            [](const auto& report) { return get_report_id(report); }, executions.front()))) {
+      count_execution(get_match_number(executions.front()));  // rebuild_state has reported it.
+    } else if (const auto* const report = std::get_if<ouch::Executed>(&executions.front())) {
       process_missed_execution(*report, reconciliation);
     } else {
       process_event(std::get<ouch::BrokenTrade>(executions.front()));

@@ -14,11 +14,11 @@ constexpr Duration kEpochQueryInterval = 100ms;
 
 Session::Session(AdapterContext& context, const LogonCredentials& credentials)
     : context_{context},
-      store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
+      store_{context.database, credentials.username, context.now.wall},
       tracker_{store_, context.now.wall, *this},
       socket_{context.runtime.create_gateway_socket()},
-      client_{{.username = credentials.username,
-               .password = credentials.password,
+      client_{{.username = pad_text<Username>(credentials.username).value(),
+               .password = pad_text<Password>(credentials.password).value(),
                .gateway_count = context.runtime.get_gateway_count(),
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
                .run = context.runtime.draw_run(),

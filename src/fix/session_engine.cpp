@@ -40,7 +40,7 @@ std::string describe_low_number(int expected_number, int number) {
 }  // namespace
 
 Result<> SessionEngine::check_logon(Database& database, const Logon& logon) {
-  const SessionStore store{database, std::string{trim_text(logon.credentials.username)}};
+  const SessionStore store{database, logon.credentials.username};
   if (!logon.is_reset && logon.sequence_number < store.get_next_inbound_number()) {
     return make_error("{}",
                       describe_low_number(store.get_next_inbound_number(), logon.sequence_number));
@@ -57,7 +57,7 @@ SessionEngine::SessionEngine(AdapterContext& context, const LogonCredentials& cr
     : context_{context},
       listener_{listener},
       credentials_{credentials},
-      store_{context.database, std::string{trim_text(credentials.username)}},
+      store_{context.database, credentials.username},
       sender_{context, store_, output},
       last_activity_time_{context.now.monotonic},
       test_request_serial_number_{context.now.wall.time_since_epoch() / 1us} {}

@@ -92,6 +92,7 @@ enum class Tag : int {
   kTestMessageIndicator = 464,
   kOrderPercent = 516,
   kSecondaryClOrdId = 526,
+  kSecondaryExecId = 527,
   kOrderCapacity = 528,
   kMassCancelRequestType = 530,
   kMassCancelResponse = 531,
@@ -102,6 +103,7 @@ enum class Tag : int {
   kClOrdLinkId = 583,
   kNextExpectedMsgSeqNum = 789,
   kOrdStatusReqId = 790,
+  kCopyMsgIndicator = 797,
   kLastLiquidityInd = 851,
 };
 

@@ -7,6 +7,8 @@
 #include "client/client_socket.h"
 #include "fix/adapter.h"
 #include "fix/gateway_resolver.h"
+#include "fix/record/drop_copy_server.h"
+#include "fix/record/state_rebuild.h"
 #include "io/http_server.h"
 #include "io/json_logging.h"
 #include "io/node_routes.h"
@@ -20,6 +22,10 @@ constexpr std::size_t kMaxConnectionCount = 400;  // Each needs two of 1,024 des
 
 struct Options {
   std::vector<std::string> gateways;
+  std::vector<std::string> admin_urls;
+  bool is_drop_copy = false;
+  bool is_rebuild = false;
+  std::optional<std::uint32_t> first_day;
   std::string client_transport = "tcp";
   std::string state_directory;
   std::string address = "127.0.0.1";
@@ -82,8 +88,12 @@ class SystemRuntime final : public Runtime {
 
 std::atomic<bool> is_stop_requested{false};
 
-Result<> serve_clients(AdapterContext& context, TcpServer& server, TlsTransport* tls) {
-  Adapter adapter{context, tls == nullptr ? static_cast<ConnectionTransport&>(server) : *tls};
+/// `Handler` is Adapter or DropCopyServer. `arguments` are the last of its constructor.
+template <typename Handler>
+Result<> serve_clients(AdapterContext& context, TcpServer& server, TlsTransport* tls,
+                       const auto&... arguments) {
+  Handler adapter{context, tls == nullptr ? static_cast<ConnectionTransport&>(server) : *tls,
+                  arguments...};
   ConnectionHandler& handler = tls == nullptr ? static_cast<ConnectionHandler&>(adapter) : *tls;
   if (tls != nullptr) {
     tls->set_handler(adapter);
@@ -136,7 +146,29 @@ Result<std::vector<GatewayResolver>> create_resolvers(const Options& options) {
   return resolvers;
 }
 
+Result<> run_rebuild(const Options& options) {
+  constexpr Duration kRecordTimeout = 30s;
+  const char* const token = std::getenv("KESTREL_ADMIN_TOKEN");
+  if (token == nullptr) {
+    return make_error("--rebuild needs an operator's token in KESTREL_ADMIN_TOKEN");
+  }
+  const auto database = Database::open(options.state_directory, Database::Durability::kFsync);
+  KESTREL_RETURN_IF_ERROR(database);
+  RecordClient client{options.admin_urls, token, kRecordTimeout};
+  return rebuild_state(**database, client, options.first_day, read_clocks().wall)
+      .map([](const RebuildSummary& summary) {
+        fmt::print("rebuilt {} logins, with {} reports for their next logons\n",
+                   summary.login_count, summary.report_count);
+      });
+}
+
 Result<> run_adapter(const Options& options) {
+  if (options.is_rebuild) {
+    return run_rebuild(options);
+  }
+  if (options.gateways.empty() && !options.is_drop_copy) {
+    return make_error("--gateways is required");
+  }
   const JsonLogging logging{options.name};
   auto resolvers = create_resolvers(options);
   KESTREL_RETURN_IF_ERROR(resolvers);
@@ -153,8 +185,10 @@ Result<> run_adapter(const Options& options) {
     tls.emplace(std::move(*tls_context), **server);
   }
   using enum Database::Durability;
+  // The drop copy's logins are other ones, so it never shares a file with an adapter.
   const auto database =
-      Database::open(options.state_directory, options.is_fsync_disabled ? kWrite : kFsync);
+      Database::open(options.state_directory + (options.is_drop_copy ? "/drop-copy" : ""),
+                     options.is_fsync_disabled ? kWrite : kFsync);
   KESTREL_RETURN_IF_ERROR(database);
 
   SystemRuntime runtime{std::move(*resolvers)};
@@ -165,14 +199,31 @@ Result<> run_adapter(const Options& options) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
     KESTREL_RETURN_IF_ERROR(http_server.start(options.address, options.http_port));
   }
-  return serve_clients(context, **server, tls ? &*tls : nullptr);
+  TlsTransport* const transport = tls ? &*tls : nullptr;
+  return options.is_drop_copy
+             ? serve_clients<DropCopyServer>(context, **server, transport, options.admin_urls)
+             : serve_clients<Adapter>(context, **server, transport);
 }
 
 void add_options(CLI::App& app, Options& options) {
   app.set_version_flag("--version", "kestrel-fix " KESTREL_VERSION);
-  app.add_option("--gateways", options.gateways, "Comma-separated HOST:PORT, in failover order")
-      ->required()
-      ->delimiter(',');
+  auto* gateways =
+      app.add_option("--gateways", options.gateways, "Comma-separated HOST:PORT, in failover order")
+          ->delimiter(',');
+  auto* admin_urls =
+      app.add_option("--admin-urls", options.admin_urls,
+                     "Comma-separated http[s]://HOST:PORT, from which to read the order record")
+          ->delimiter(',')
+          ->excludes(gateways);
+  auto* drop_copy = app.add_flag("--drop-copy", options.is_drop_copy,
+                                 "Serve read-only copies of firms' reports instead of order entry")
+                        ->needs(admin_urls);
+  auto* rebuild = app.add_flag("--rebuild", options.is_rebuild,
+                               "Fill a new state directory from the order record, and exit")
+                      ->needs(admin_urls)
+                      ->excludes(drop_copy);
+  app.add_option("--first-day", options.first_day, "Of the rebuild (default: the current day)")
+      ->needs(rebuild);
   app.add_option("--client-transport", options.client_transport,
                  "The link to the gateways; shm needs them on this host")
       ->check(CLI::IsMember({"tcp", "shm"}))
@@ -210,7 +261,7 @@ int main(int argc, char** argv) {
       std::signal(SIGHUP, SIG_IGN);  // As under nohup.
     }
   }
-  CLI::App app{"FIX 4.4 order entry for Kestrel gateways", "kestrel-fix"};
+  CLI::App app{"FIX 4.4 order entry and drop copy for Kestrel", "kestrel-fix"};
   Options options;
   add_options(app, options);
   kestrel::set_action(app, [&] { return run_adapter(options); });

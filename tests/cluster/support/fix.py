@@ -77,21 +77,31 @@ def check_fields(message, expected_fields):
     return message
 
 
+def format_admin_urls(cluster):
+    return ",".join(f"http://{node.http_address}" for node in cluster.get_nodes("admin"))
+
+
 class Adapter:
+    name, port, http_port = "fix", FIX_PORT, HTTP_PORT
+
     def __init__(self, cluster, options=()):
         self.cluster = cluster
         self.host = cluster.config["hosts"][0]["address"]
-        self.state_directory = cluster.directory / "fix"
-        self.log_path = cluster.directory / "fix.log"
+        self.state_directory = cluster.directory / self.name
+        self.log_path = cluster.directory / f"{self.name}.log"
         self.command = [BUILD_DIRECTORY / "kestrel-fix", "--state-directory", self.state_directory,
-                        "--gateways", ",".join(cluster.gateway_addresses), *options]
+                        *self.list_cluster_options(), *options]
         self.initiators = []
         self.start_process()
+
+    def list_cluster_options(self):
+        return ["--gateways", ",".join(self.cluster.gateway_addresses)]
 
     def start_process(self):
         with open(self.log_path, "w") as log:
             self.process = subprocess.Popen(
-                [*self.command, "--address", self.host, f"--http-port={HTTP_PORT}"], stderr=log)
+                [*self.command, "--address", self.host, f"--port={self.port}",
+                 f"--http-port={self.http_port}"], stderr=log)
         self.wait_for_log_message("listening on")
 
     def stop_process(self, signal_number=signal.SIGKILL):
@@ -102,7 +112,7 @@ class Adapter:
         wait_until(lambda: json.dumps(text)[1:-1] in self.log_path.read_text(), f"the log {text!r}")
 
     def fetch_metric(self, name):
-        connection = http.client.HTTPConnection(self.host, HTTP_PORT, timeout=TIMEOUT_SECONDS)
+        connection = http.client.HTTPConnection(self.host, self.http_port, timeout=TIMEOUT_SECONDS)
         with contextlib.closing(connection):
             connection.request("GET", "/status")
             return json.load(connection.getresponse())["metrics"][name]
@@ -117,6 +127,13 @@ class Adapter:
         self.stop_process()
 
 
+class DropCopy(Adapter):
+    name, port, http_port = "drop-copy", FIX_PORT + 2, HTTP_PORT + 2
+
+    def list_cluster_options(self):
+        return ["--drop-copy", "--admin-urls", format_admin_urls(self.cluster)]
+
+
 class Initiator:
     """A QuickFIX process that logs on and reconnects. Its sequence numbers outlive it."""
 
@@ -125,7 +142,7 @@ class Initiator:
         settings = dict(
             ConnectionType="initiator", BeginString="FIX.4.4", SenderCompID=username,
             TargetCompID="KESTREL", Username=username, Password=password, HeartBtInt=30,
-            SocketConnectHost=adapter.host, SocketConnectPort=FIX_PORT, SocketNodelay="Y",
+            SocketConnectHost=adapter.host, SocketConnectPort=adapter.port, SocketNodelay="Y",
             ReconnectInterval=1, DataDictionary=DICTIONARY_PATH, **make_session_times(),
             FileStorePath=adapter.cluster.directory / "initiator") | extra_settings
         path = adapter.cluster.directory / f"{username}.cfg"
@@ -135,7 +152,8 @@ class Initiator:
                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=1)
         self.event_counts = collections.Counter()  # Of "logon" and "logout".
         self._lines = queue.SimpleQueue()
-        threading.Thread(target=self._read_output, daemon=True).start()
+        self._reader = threading.Thread(target=self._read_output, daemon=True)
+        self._reader.start()
 
     def wait_for_logon(self, logon_count=1):
         wait_until(lambda: self.event_counts["logon"] >= logon_count, f"logon {logon_count}")
@@ -178,6 +196,12 @@ class Initiator:
         self.process.stdin.close()
         assert self.process.wait(TIMEOUT_SECONDS) == 0
 
+    def drain_messages(self):
+        """Return the application messages that are unread once the process has ended."""
+        self._reader.join(TIMEOUT_SECONDS)
+        messages = [parse_message(self._lines.get()) for _ in range(self._lines.qsize())]
+        return [message for message in messages if message["MsgType"] not in SESSION_TYPES]
+
     def close(self):
         self.process.kill()
         self.process.wait()
@@ -194,7 +218,7 @@ class RawConnection:
     """Answers each TestRequest when it reads it, unless `is_answering` is false."""
 
     def __init__(self, adapter, next_number=1, login=1, tls_context=None):
-        self.socket = socket.create_connection((adapter.host, FIX_PORT), TIMEOUT_SECONDS)
+        self.socket = socket.create_connection((adapter.host, adapter.port), TIMEOUT_SECONDS)
         if tls_context:
             self.socket = tls_context.wrap_socket(self.socket, server_hostname=adapter.host)
         self.username, self.password = get_credentials(adapter.cluster, login)

@@ -1,0 +1,190 @@
+#include "fix/record/drop_copy_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "fix/reports.h"
+
+namespace kestrel::fix {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;  // The engines sync their logs as often.
+constexpr Duration kRetryInterval = 500ms;
+constexpr int kConflictStatus = 409;
+
+}  // namespace
+
+void DropCopySession::reset_foreign_state(Database& database, const RecordAccess& access) {
+  bool is_foreign = false;
+  database.query_rows(
+      "UPDATE drop_copies SET firm = ?2, day_number = 0 WHERE username = ?1 AND firm != ?2 "
+      "RETURNING 1",
+      [&](SQLite::Statement&) { is_foreign = true; }, access.operator_name, access.firm_name);
+  if (is_foreign) {
+    for (const char* sql :
+         {"DELETE FROM sessions WHERE username = ?", "DELETE FROM messages WHERE username = ?",
+          "DELETE FROM deferred_messages WHERE username = ?"}) {
+      database.execute_statement(sql, access.operator_name);
+    }
+  }
+}
+
+DropCopySession::DropCopySession(AdapterContext& context, const Logon& logon, RecordAccess access,
+                                 RecordClient& client, RecordCall<RecordedPage>& call,
+                                 std::string& output)
+    : context_{context},
+      access_{std::move(access)},
+      client_{client},
+      call_{call},
+      engine_{context, logon.credentials, *this, output} {
+  load_state();
+  translator_.emplace(context_.database, access_.operator_name, state_.run_number);
+  // A restore can lower the day.
+  if (state_.day_number == 0 || state_.day_number > access_.day_number) {
+    state_.resend_time = context_.now.wall;
+    start_day(access_.day_number);
+  }
+  engine_.accept_logon(logon);
+}
+
+void DropCopySession::load_state() {
+  std::string positions;
+  context_.database.query_rows(
+      "SELECT day_number, run_number, cursor, positions, last_event_time, resend_time "
+      "FROM drop_copies WHERE username = ?",
+      [&](SQLite::Statement& row) {
+        read_columns(row, state_.day_number, state_.run_number, state_.cursor, positions,
+                     state_.last_event_time, state_.resend_time);
+      },
+      access_.operator_name);
+  std::istringstream stream{positions};
+  for (std::pair<int, int> key; stream >> key.first >> key.second;) {
+    stream >> state_.positions[key].first >> state_.positions[key].second;
+  }
+  saved_state_ = state_;
+}
+
+void DropCopySession::save_state() {
+  engine_.save_state();
+  if (saved_state_ == state_) {
+    return;
+  }
+  saved_state_ = state_;
+  std::string positions;
+  for (const auto& [key, position] : state_.positions) {
+    positions +=
+        fmt::format("{} {} {} {} ", key.first, key.second, position.first, position.second);
+  }
+  context_.database.execute_statement("REPLACE INTO drop_copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+                                      access_.operator_name, access_.firm_name, state_.day_number,
+                                      state_.run_number, state_.cursor, positions,
+                                      state_.last_event_time, state_.resend_time);
+}
+
+void DropCopySession::start_day(std::uint32_t day_number) {
+  state_.day_number = day_number;
+  state_.cursor.clear();
+  state_.positions.clear();
+  translator_.emplace(context_.database, access_.operator_name, ++state_.run_number);
+  page_.reset();
+  may_have_expired_orders_ = true;
+}
+
+// An earlier day continues, and the current one then follows from its start.
+void DropCopySession::on_fix_logon(const Logon& logon) {
+  if (logon.is_reset && state_.day_number >= access_.day_number) {
+    state_.resend_time = std::max(context_.now.wall, state_.last_event_time);
+    start_day(state_.day_number);
+  }
+}
+
+void DropCopySession::on_fix_request(const Message& request, WallTime /*arrival_time*/) {
+  constexpr const char* kNotAuthorized = "6";
+  Message reject = make_unavailable_reject(request);
+  reject[Tag::kBusinessRejectReason] = kNotAuthorized;
+  reject[Tag::kText] = "read_only: a drop copy session takes no request";
+  engine_.send_report(reject);
+}
+
+void DropCopySession::process_slice() {
+  engine_.process_slice();
+  may_have_expired_orders_ = may_have_expired_orders_ && translator_->delete_expired_orders();
+  poll_call();
+  for (int count = 0; page_ && count < context_.slice_size && engine_.get_sender().is_ready();
+       ++count) {
+    if (next_event_index_ < page_->events.size()) {
+      process_event(page_->events[next_event_index_++]);
+    } else if (page_->cursor.empty()) {
+      start_day(state_.day_number + 1);
+    } else {
+      state_.cursor = std::exchange(page_, std::nullopt)->cursor;
+    }
+  }
+}
+
+// The next page is fetched while the current one is sent.
+void DropCopySession::poll_call() {
+  if (!page_ && call_.valid() && !is_running(call_)) {
+    RecordResult<RecordedPage> page = call_.get();
+    if (call_run_number_ != state_.run_number) {
+      // The day has restarted.
+    } else if (page) {
+      set_delay_cause(page->warning);
+      call_time_ = context_.now.monotonic + (page->is_at_end ? kPollInterval : 0ms);
+      page_ = std::move(*page);
+      next_event_index_ = 0;
+    } else {
+      on_record_error(page.error());
+    }
+  }
+  if (!call_.valid() && context_.now.monotonic >= call_time_ &&
+      (!page_ || !page_->cursor.empty())) {
+    call_run_number_ = state_.run_number;
+    call_ = std::async(std::launch::async, &RecordClient::fetch_page, &client_, state_.day_number,
+                       page_ ? page_->cursor : state_.cursor, /*should_follow=*/true);
+  }
+}
+
+void DropCopySession::on_record_error(const RecordError& error) {
+  call_time_ = context_.now.monotonic + kRetryInterval;
+  if (error.http_status == 0) {
+    set_delay_cause(error.message);
+  } else if (error.http_status == kConflictStatus) {
+    start_day(state_.day_number);  // A new generation has begun, and its export starts with a gap.
+  } else {
+    engine_.log_out(error.message);
+  }
+}
+
+void DropCopySession::set_delay_cause(const std::string& cause) {
+  if (std::exchange(delay_cause_, cause).empty() && !cause.empty()) {
+    spdlog::warn("the drop copy of {} is delayed: {}", access_.operator_name, cause);
+  }
+}
+
+void DropCopySession::process_event(const RecordedEvent& event) {
+  if (event.type == RecordedEvent::Type::kGap) {
+    return engine_.send_report(make_news(
+        "history_unavailable", fmt::format("day {}: {}", state_.day_number, event.reason)));
+  }
+  auto& last_position = state_.positions[{event.generation, event.engine_index}];
+  if (event.position <= last_position) {
+    return;  // A restart has interrupted its page.
+  }
+  last_position = event.position;
+  state_.last_event_time = std::max(state_.last_event_time, event.time);
+  if (auto translation = translator_->translate_event(event)) {
+    Message& report = translation->report;
+    report.insert({{Tag::kAccount, format_enum(event.account_id)}, {Tag::kCopyMsgIndicator, "Y"}});
+    if (event.match_number != MatchNumber{}) {
+      report.emplace(Tag::kSecondaryExecId, format_enum(event.match_number));
+    }
+    if (event.time <= state_.resend_time) {
+      report.emplace(Tag::kPossResend, "Y");
+    }
+    engine_.send_report(report);
+  }
+}
+
+}  // namespace kestrel::fix

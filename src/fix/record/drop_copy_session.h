@@ -1,0 +1,84 @@
+#pragma once
+
+#include <future>
+
+#include "fix/record/event_translator.h"
+#include "fix/session_engine.h"
+
+namespace kestrel::fix {
+
+/// A blocking call of a RecordClient, on a thread of its own. Its destructor waits for that.
+template <typename Value>
+using RecordCall = std::future<RecordResult<Value>>;
+
+template <typename Value>
+[[nodiscard]] bool is_running(const RecordCall<Value>& call) {
+  return call.valid() && call.wait_for(0s) != std::future_status::ready;
+}
+
+/// Follows the order record for one authenticated operator, and sends a report for each event. Its
+/// position is stored in the transaction of those reports, so each event is sent once.
+class DropCopySession final : SessionListener {
+ public:
+  /// Deletes the login's stored messages if they are of another firm. Call it before check_logon.
+  static void reset_foreign_state(Database& database, const RecordAccess& access);
+
+  /// Answers `logon`, which has passed SessionEngine::check_logon. `call` holds its requests of
+  /// `client`, and both outlive it.
+  DropCopySession(AdapterContext& context, const Logon& logon, RecordAccess access,
+                  RecordClient& client, RecordCall<RecordedPage>& call, std::string& output);
+
+  [[nodiscard]] SessionEngine& get_engine() { return engine_; }
+  /// Does a bounded amount of work.
+  void process_slice();
+  [[nodiscard]] bool has_pending_work() const {
+    return engine_.has_pending_work() || may_have_expired_orders_ ||
+           (page_ && engine_.get_sender().is_ready());
+  }
+  /// Returns false while the record of some engine cannot be read.
+  [[nodiscard]] bool is_ready() const { return delay_cause_.empty(); }
+  /// Must precede each commit.
+  void save_state();
+
+ private:
+  /// By generation and engine: the position of the last event that was processed.
+  using Positions = std::map<std::pair<int, int>, std::pair<std::uint64_t, std::uint64_t>>;
+
+  struct State {
+    std::uint32_t day_number = 0;
+    std::uint64_t run_number = 0;  // Counts the starts of a day.
+    std::string cursor;            // Of the first page that is not wholly processed.
+    Positions positions;
+    WallTime last_event_time;
+    WallTime resend_time;  // The client may have the events through it.
+
+    bool operator==(const State&) const = default;
+  };
+
+  void on_fix_logon(const Logon& logon) override;
+  void on_fix_request(const Message& request, WallTime arrival_time) override;
+
+  void load_state();
+  void start_day(std::uint32_t day_number);
+  void poll_call();
+  void on_record_error(const RecordError& error);
+  void set_delay_cause(const std::string& cause);
+  void process_event(const RecordedEvent& event);
+
+  AdapterContext& context_;
+  const RecordAccess access_;
+  RecordClient& client_;
+  RecordCall<RecordedPage>& call_;
+  SessionEngine engine_;
+  State state_;
+  State saved_state_;
+  std::optional<EventTranslator> translator_;
+  std::optional<RecordedPage> page_;
+  std::size_t next_event_index_ = 0;   // In `page_`.
+  std::uint64_t call_run_number_ = 0;  // The result of a call of an earlier run is discarded.
+  MonotonicTime call_time_;            // The earliest for the next call.
+  std::string delay_cause_;
+  bool may_have_expired_orders_ = true;
+};
+
+}  // namespace kestrel::fix

@@ -1,0 +1,207 @@
+#include "fix/record/event_translator.h"
+
+#include "fix/reports.h"
+
+namespace kestrel::fix {
+namespace {
+
+using Type = RecordedEvent::Type;
+
+/// A label directly precedes its request. An older one belongs to a request that was ignored.
+constexpr Duration kMaxLabelAge = 10s;
+constexpr int kMaxDeletedRowCount = 512;
+
+std::uint64_t make_key(AccountId account_id, OrderId order_id) {
+  return std::uint64_t{to_underlying(account_id)} << 32 | to_underlying(order_id);
+}
+
+/// A labeled order has the OrderID of its trading session, and any other its first reference.
+std::string get_username(const Order& order) {
+  const std::size_t size = order.fix_order_id.rfind('-');
+  return size == std::string::npos ? "" : order.fix_order_id.substr(0, size);
+}
+
+Message execute_order(const RecordedEvent& event, Order& order) {
+  order.executed_quantity = event.executed_quantity;
+  order.reported_quantity += event.terms.quantity;
+  order.reported_notional += compute_notional(event.execution_price, event.terms.quantity);
+  order.set_open_quantity(event.open_quantity);
+  ouch::Executed execution{.quantity = event.terms.quantity,
+                           .price = to_underlying(event.execution_price),
+                           .match_number = event.match_number};
+  execution.set_sided_liquidity(event.sided_liquidity);
+  return make_trade_report(order, execution);
+}
+
+/// `label` is the ClOrdID of the request that has caused `event`, if that is known.
+Message reduce_order(const RecordedEvent& event, const std::string& label, Order& order) {
+  const bool has_request =
+      !label.empty() && label != order.terms.client_order_id && event.reason == "user";
+  Message fields{{Tag::kText, event.reason}};
+  if (has_request) {
+    fields.insert({{Tag::kClOrdId, label}, {Tag::kOrigClOrdId, order.terms.client_order_id}});
+  }
+  order.side = event.side;
+  if (event.open_quantity == 0) {
+    order.open_quantity = 0;
+    order.status = event.reason == "expired" ? OrderStatus::kExpired : OrderStatus::kCanceled;
+    return make_execution_report(order, static_cast<ExecType>(order.status), std::move(fields));
+  }
+  order.terms.quantity = event.executed_quantity + event.open_quantity;
+  order.set_open_quantity(event.open_quantity);
+  if (!has_request) {
+    return make_restatement(order, event.type == Type::kModified ? "modified" : event.reason);
+  }
+  order.terms.client_order_id = label;
+  return make_execution_report(order, ExecType::kReplaced, std::move(fields));
+}
+
+EventTranslator::Translation make_translation(const RecordedEvent& event, Message report,
+                                              Order order) {
+  report.insert({{Tag::kExecId, event.id}, {Tag::kTransactTime, format_timestamp(event.time)}});
+  std::string username = get_username(order);
+  return {std::move(report), std::move(order), std::move(username)};
+}
+
+}  // namespace
+
+// No FIX field can have the separator.
+EventTranslator::EventTranslator(Database& database, const std::string& owner,
+                                 std::uint64_t run_number)
+    : database_{database},
+      name_prefix_{owner + '\x01'},
+      orders_{database, fmt::format("{}{:010}", name_prefix_, run_number), {}} {}
+
+std::optional<EventTranslator::Translation> EventTranslator::translate_event(
+    const RecordedEvent& event) {
+  Order order;
+  Message report;
+  switch (event.type) {
+    case Type::kOrderLabel:
+    case Type::kCancelLabel:
+      save_label(event);
+      return std::nullopt;
+    case Type::kGap:
+    case Type::kOther:
+      return std::nullopt;
+    case Type::kBroken:
+      return translate_break(event);
+    case Type::kRejected:
+      if (event.original_order_id != OrderId{}) {
+        return std::nullopt;
+      }
+      // It is not stored, because a stale gateway's order can have the number of a live one.
+      order = make_order(event);
+      order.terms.quantity = event.terms.quantity;
+      order.status = OrderStatus::kRejected;
+      report = make_order_reject(order, {OrderRejectCode::kOther, event.reason});
+      return make_translation(event, std::move(report), std::move(order));
+    case Type::kAccepted:
+      order = make_order(event);
+      report = make_execution_report(order, ExecType::kNew);
+      break;
+    case Type::kReplaced:
+      order = make_order(event);
+      report = replace_order(event, order);
+      break;
+    case Type::kExecuted:
+    case Type::kCanceled:
+    case Type::kModified: {
+      std::optional<Order> stored = find_order(event, event.terms.order_id);
+      order = stored && stored->is_open() ? std::move(*stored) : make_order(event);  // After a gap.
+      const std::string label = std::exchange(order.cancel_client_order_id, {});
+      report = event.type == Type::kExecuted ? execute_order(event, order)
+                                             : reduce_order(event, label, order);
+    }
+  }
+  orders_.save_order(order);
+  return make_translation(event, std::move(report), std::move(order));
+}
+
+void EventTranslator::save_label(const RecordedEvent& event) {
+  std::optional<Order> order = find_order(event, event.terms.order_id);
+  if (event.type == Type::kCancelLabel && order && order->is_open()) {
+    order->cancel_client_order_id = event.label;
+    orders_.save_order(*order);
+  } else if (event.type == Type::kOrderLabel &&
+             (!order || order->status == OrderStatus::kPendingNew)) {
+    orders_.save_order({.key = make_key(event.account_id, event.terms.order_id),
+                        .fix_order_id = fmt::format("{}-{}", event.username, event.terms.order_id),
+                        .terms = {.client_order_id = event.label, .request_time = event.time}});
+  }
+}
+
+std::optional<Order> EventTranslator::find_order(const RecordedEvent& event, OrderId order_id) {
+  return orders_.find_order(make_key(event.account_id, order_id));
+}
+
+Order EventTranslator::make_order(const RecordedEvent& event) {
+  Order order{.key = make_key(event.account_id, event.terms.order_id),
+              .generation = event.generation,
+              .fix_order_id = event.order_reference,
+              .ouch_client_order_id = event.terms.client_order_id,
+              .symbol = event.symbol,
+              .side = event.side,
+              .executed_quantity = event.executed_quantity,
+              .terms = event.terms};
+  order.terms.quantity = event.executed_quantity + event.open_quantity +
+                         (event.type == Type::kCanceled ? event.terms.quantity : 0);
+  order.terms.request_time = event.time;
+  order.set_open_quantity(event.open_quantity);
+  if (const std::optional<Order> label = find_order(event, event.terms.order_id);
+      label && label->status == OrderStatus::kPendingNew &&
+      event.time - label->terms.request_time <= kMaxLabelAge) {
+    order.fix_order_id = label->fix_order_id;
+    order.terms.client_order_id = label->terms.client_order_id;
+  }
+  return order;
+}
+
+Message EventTranslator::replace_order(const RecordedEvent& event, Order& order) {
+  std::optional<Order> original = find_order(event, event.original_order_id);
+  if (!original || !original->is_open()) {
+    return make_execution_report(order, ExecType::kReplaced);
+  }
+  if (!get_username(*original).empty() || get_username(order).empty()) {
+    order.fix_order_id = original->fix_order_id;
+  }
+  order.reported_quantity = original->reported_quantity;
+  order.reported_notional = original->reported_notional;
+  original->open_quantity = 0;
+  original->new_terms.order_id = order.terms.order_id;  // A break follows this link.
+  orders_.save_order(*original);
+  return make_execution_report(order, ExecType::kReplaced,
+                               {{Tag::kOrigClOrdId, original->terms.client_order_id}});
+}
+
+std::optional<EventTranslator::Translation> EventTranslator::translate_break(
+    const RecordedEvent& event) {
+  std::optional<Order> order = find_order(event, event.terms.order_id);
+  while (order && order->has_pending_replace()) {
+    order = find_order(event, order->new_terms.order_id);
+  }
+  if (order && order->status == OrderStatus::kPendingNew) {
+    order.reset();
+  } else if (order) {
+    order->cancel_client_order_id.clear();
+  }
+  const ouch::BrokenTrade report{.match_number = event.match_number,
+                                 .side = event.side,
+                                 .symbol = pad_text<Symbol>(event.symbol).value_or(Symbol{}),
+                                 .broken_quantity = event.terms.quantity,
+                                 .broken_price = to_underlying(event.execution_price),
+                                 .sided_liquidity = event.sided_liquidity};
+  return make_translation(event, make_trade_cancel(order, report), order.value_or(Order{}));
+}
+
+bool EventTranslator::delete_expired_orders() {
+  bool has_deleted = false;
+  database_.query_rows(
+      "DELETE FROM orders WHERE (username, order_key) IN (SELECT username, order_key FROM orders "
+      "WHERE username > ? AND username < ? LIMIT ?) RETURNING 1",
+      [&](SQLite::Statement&) { has_deleted = true; }, name_prefix_, orders_.get_username(),
+      kMaxDeletedRowCount);
+  return has_deleted;
+}
+
+}  // namespace kestrel::fix

@@ -1,0 +1,159 @@
+#include "fix/record/record_client.h"
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "core/decimal.h"
+#include "io/http_client.h"
+
+namespace kestrel::fix {
+namespace {
+
+using nlohmann::json;
+
+template <typename Value>
+Value find_value(std::initializer_list<std::pair<std::string_view, Value>> values,
+                 std::string_view name, Value default_value) {
+  const auto entry = std::ranges::find(values, name, [](const auto& pair) { return pair.first; });
+  return entry == values.end() ? default_value : entry->second;
+}
+
+/// Takes RFC 3339 in UTC, with nanoseconds.
+WallTime parse_time(const std::string& text) {
+  using namespace std::chrono;
+  const auto get_number = [&](std::size_t offset, std::size_t size) {
+    return std::stoi(text.substr(offset, size));
+  };
+  return sys_days{year{get_number(0, 4)} / get_number(5, 2) / get_number(8, 2)} +
+         hours{get_number(11, 2)} + minutes{get_number(14, 2)} + seconds{get_number(17, 2)} +
+         nanoseconds{get_number(20, 9)};
+}
+
+Liquidity parse_liquidity(const std::string& name, Side side) {
+  using enum CrossType;
+  const CrossType cross = find_value(
+      {{"opening", kOpening}, {"closing", kClosing}, {"reopening", kReopening}}, name, kNone);
+  return select_liquidity(cross, cross == kNone ? name == "maker" : !is_buy(side));
+}
+
+OrderTerms parse_terms(const json& row, Price price) {
+  using enum OrderDuration;
+  const std::string order_type = row.value("order_type", "");
+  OrderTerms terms{.order_id = row.value("order_id", OrderId{}),
+                   .client_order_id = row.value("client_order_id", ""),
+                   .quantity = row.value("quantity", Quantity{}),
+                   .price = order_type == "market" ? static_cast<Price>(ouch::kMarketPrice) : price,
+                   .time_in_force = find_value({{"ioc", kImmediateOrCancel},
+                                                {"fok", kFillOrKill},
+                                                {"open", kAtTheOpening},
+                                                {"reopen", kAtTheOpening},
+                                                {"close", kAtTheClose}},
+                                               row.value("time_in_force", ""), kDay)};
+  if (order_type == "post_only") {
+    terms.echoed_fields.emplace(Tag::kExecInst, kParticipateDoNotInitiate);
+  }
+  return terms;
+}
+
+RecordedEvent parse_event(const json& row) {
+  using enum RecordedEvent::Type;
+  const Price price = parse_price(row.value("price", "0")).value();
+  const Side side = find_value({{"sell", Side::kSell},
+                                {"sell_short", Side::kSellShort},
+                                {"sell_short_exempt", Side::kSellShortExempt}},
+                               row.value("side", ""), Side::kBuy);
+  RecordedEvent event{.type = find_value({{"accepted", kAccepted},
+                                          {"replaced", kReplaced},
+                                          {"executed", kExecuted},
+                                          {"canceled", kCanceled},
+                                          {"modified", kModified},
+                                          {"rejected", kRejected},
+                                          {"broken", kBroken},
+                                          {"order_label", kOrderLabel},
+                                          {"cancel_label", kCancelLabel},
+                                          {"gap", kGap}},
+                                         row.value("event", ""), kOther),
+                      .id = row.value("event_id", ""),
+                      .time = parse_time(row.at("time")),
+                      .account_id = row.value("account_id", AccountId{}),
+                      .original_order_id = row.value("original_order_id", OrderId{}),
+                      .terms = parse_terms(row, price),
+                      .symbol = row.value("symbol", ""),
+                      .side = side,
+                      .open_quantity = row.value("open_quantity", Quantity{}),
+                      .executed_quantity = row.value("executed_quantity", Quantity{}),
+                      .order_reference = row.value("order_reference", "NONE"),
+                      .match_number = MatchNumber{std::stoull(row.value("match_number", "0"))},
+                      .execution_price = price,
+                      .sided_liquidity = parse_liquidity(row.value("liquidity", ""), side),
+                      .reason = row.value("reason", ""),
+                      .username = row.value("username", ""),
+                      .label = row.value("label", "")};
+  char separator = 0;
+  std::istringstream{event.id} >> event.generation >> separator >> event.engine_index >>
+      separator >> event.position.first >> separator >> event.position.second;
+  return event;
+}
+
+RecordedPage parse_page(const HttpResponse& response) {
+  RecordedPage page{.cursor = response.get_header_value("Kestrel-Cursor"),
+                    .is_at_end = response.get_header_value("Kestrel-At-End") == "true",
+                    .warning = response.get_header_value("Kestrel-Warning")};
+  std::istringstream lines{response.body};
+  for (std::string line; std::getline(lines, line);) {
+    page.events.push_back(parse_event(json::parse(line)));
+  }
+  return page;
+}
+
+}  // namespace
+
+template <typename Value>
+RecordResult<Value> RecordClient::fetch_value(const std::string& target,
+                                              const auto& parse_response) {
+  const auto result =
+      send_with_failover(urls_, url_index_, {"GET", target}, token_,
+                         {.timeout = timeout_, .required_header = "Kestrel-Admin-Node"});
+  if (!result) {
+    return tl::unexpected{RecordError{0, result.error().message}};
+  }
+  url_index_ = result->url_index;
+  if (result->response.status != 200) {
+    return tl::unexpected{
+        RecordError{result->response.status, get_error_message(result->response)}};
+  }
+  try {
+    return parse_response(result->response);
+  } catch (const std::exception& error) {
+    return tl::unexpected{RecordError{0, fmt::format("{} is malformed: {}", target, error.what())}};
+  }
+}
+
+RecordResult<RecordAccess> RecordClient::fetch_access() {
+  const auto day_number =
+      fetch_value<std::uint32_t>("/api/v1/day/show", [](const HttpResponse& response) {
+        return json::parse(response.body).at("day_number").get<std::uint32_t>();
+      });
+  KESTREL_RETURN_IF_ERROR(day_number);
+  return fetch_value<RecordAccess>("/api/v1/operator/show", [&](const HttpResponse& response) {
+    const json body = json::parse(response.body);
+    const auto get_text = [&](const char* key) {
+      return body.at(key).is_string() ? body.at(key).get<std::string>() : "";
+    };
+    return RecordAccess{get_text("name"), get_text("firm"), *day_number};
+  });
+}
+
+RecordResult<RecordedPage> RecordClient::fetch_page(std::uint32_t day_number,
+                                                    const std::string& cursor, bool should_follow) {
+  QueryParameters parameters{{"day_number", std::to_string(day_number)},
+                             {"format", "jsonl"},
+                             {"allow_gaps", "true"},
+                             {"follow", should_follow ? "true" : "false"}};
+  if (!cursor.empty()) {
+    parameters.emplace("cursor", cursor);
+  }
+  return fetch_value<RecordedPage>(format_target("/api/v1/orders/export", parameters), parse_page);
+}
+
+}  // namespace kestrel::fix

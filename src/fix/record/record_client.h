@@ -1,0 +1,92 @@
+#pragma once
+
+#include <vector>
+
+#include "core/result.h"
+#include "fix/order.h"
+
+namespace kestrel::fix {
+
+/// A row of the order export. See docs/orders.md.
+struct RecordedEvent {
+  enum class Type : std::uint8_t {
+    kAccepted,
+    kReplaced,
+    kExecuted,
+    kCanceled,
+    kModified,
+    kRejected,
+    kBroken,
+    kOrderLabel,
+    kCancelLabel,
+    kGap,
+    kOther,
+  };
+
+  Type type = Type::kOther;
+  std::string id;
+  int generation = 0;
+  int engine_index = 0;
+  std::pair<std::uint64_t, std::uint64_t> position;  // Rises within a generation and engine.
+  WallTime time;
+  AccountId account_id{};
+  OrderId original_order_id{};
+  OrderTerms terms;  // With OUCH's ClOrdID, and the row's price and quantity.
+  std::string symbol;
+  Side side = Side::kBuy;
+  Quantity open_quantity = 0;
+  Quantity executed_quantity = 0;
+  std::string order_reference;
+  MatchNumber match_number{};
+  Price execution_price{};
+  Liquidity sided_liquidity{};
+  std::string reason;
+  std::string username;
+  std::string label;
+};
+
+struct RecordedPage {
+  std::vector<RecordedEvent> events;
+  std::string cursor;      // Empty in the last page.
+  bool is_at_end = false;  // The next page has only events that are yet to happen.
+  std::string warning;
+};
+
+struct RecordAccess {
+  std::string operator_name;
+  std::string firm_name;  // Empty for an operator of the venue.
+  std::uint32_t day_number = 0;
+};
+
+struct RecordError {
+  int http_status = 0;  // 0 if no admin node has answered.
+  std::string message;
+};
+
+template <typename Value>
+using RecordResult = tl::expected<Value, RecordError>;
+
+/// Reads the order record through the admin API, with one operator's token. Every method blocks,
+/// and fails over between the admin nodes.
+class RecordClient {
+ public:
+  RecordClient(std::vector<std::string> urls, std::string token, Duration timeout)
+      : urls_{std::move(urls)}, token_{std::move(token)}, timeout_{timeout} {}
+
+  [[nodiscard]] RecordResult<RecordAccess> fetch_access();
+  /// An empty `cursor` selects the day's first page. A gap in the record becomes an event.
+  [[nodiscard]] RecordResult<RecordedPage> fetch_page(std::uint32_t day_number,
+                                                      const std::string& cursor,
+                                                      bool should_follow);
+
+ private:
+  template <typename Value>
+  RecordResult<Value> fetch_value(const std::string& target, const auto& parse_response);
+
+  std::vector<std::string> urls_;
+  std::string token_;
+  Duration timeout_;
+  std::size_t url_index_ = 0;  // Of the node that answered last.
+};
+
+}  // namespace kestrel::fix
