@@ -36,6 +36,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Halts and call auctions](auctions.md)
 - [Breaking a trade](trade-breaks.md)
 - [The market data feed](market-data.md)
+- [The order record and the drop copy](order-record.md)
 
 ## Clients
 

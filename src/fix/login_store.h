@@ -86,6 +86,13 @@ class LoginStore {
   void save_execution(const std::string& execution_id, std::uint64_t order_key);
   /// Finds those of this trading day and the login's previous one.
   [[nodiscard]] std::optional<Order> find_executed_order(const std::string& execution_id);
+  /// rebuild_state has reported the trade or break, which a gateway will restate.
+  void mark_execution_rebuilt(const std::string& execution_id, std::uint64_t order_key) {
+    save_execution(kRebuiltPrefix + execution_id, order_key);
+  }
+  [[nodiscard]] bool is_execution_rebuilt(const std::string& execution_id) {
+    return find_executed_order(kRebuiltPrefix + execution_id).has_value();
+  }
   /// Records a NewOrderSingle that the adapter has refused. One that `is_of_earlier_day` uses
   /// no ClOrdID of today.
   void save_rejection(const std::string& client_order_id, const OrderRejection& rejection,
@@ -141,6 +148,8 @@ class LoginStore {
   void save_state();
 
  private:
+  static constexpr const char* kRebuiltPrefix = "rebuilt:";
+
   struct State {
     std::optional<ouch::ExecutionCursor> execution_cursor;  // Of the executions reported.
     OrderId next_order_id{1};

@@ -317,9 +317,9 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
   for (std::size_t count = 0;
        (count < slice_size_ || !reconciliation.is_cursor_contiguous) && !executions.empty();
        ++count) {
-    if (store_.find_executed_order(std::visit(
+    if (store_.is_execution_rebuilt(std::visit(
             [](const auto& report) { return get_report_id(report); }, executions.front()))) {
-      count_execution(get_match_number(executions.front()));  // rebuild_state has reported it.
+      count_execution(get_match_number(executions.front()));
     } else if (const auto* const report = std::get_if<ouch::Executed>(&executions.front())) {
       process_missed_execution(*report, reconciliation);
     } else {

@@ -81,13 +81,14 @@ def test_drop_copy_has_the_trading_sessions_reports_and_only_the_firms(cluster, 
     assert {(row["Account"], row["CopyMsgIndicator"]) for row in copies} == {("1", "Y")}
     assert copies[3]["SecondaryExecID"] == str(match_number)
 
-    open_session(cluster, LARGE_ACCOUNT_IDS[0]).enter_order(4, client_order_id="ouch")
-    copy.expect_message(ExecType=0, ClOrdID="ouch", Account=LARGE_ACCOUNT_IDS[0])
+    open_session(cluster, LARGE_ACCOUNT_IDS[0]).enter_order(4, client_order_id="a\x0138=1\nb")
+    copy.expect_message(ExecType=0, ClOrdID="a?38=1?b", OrderQty=4, Account=LARGE_ACCOUNT_IDS[0])
     copy.send_order("refused")
     copy.expect_message(MsgType="j", BusinessRejectReason=6)
     desk.end_day()
     desk.start_day()
-    copy.expect_message(ExecType="C", ClOrdID="ouch")
+    copy.expect_message(ExecType="C", ClOrdID="a?38=1?b")
+    assert desk.export_orders("--day-number", 1)[-1]["client_order_id"] == "a\x0138=1\nb"
     open_session(cluster, LARGE_ACCOUNT_IDS[0]).enter_order(5, client_order_id="next")
     copy.expect_message(ExecType=0, ClOrdID="next", OrderQty=5)
 
@@ -144,6 +145,15 @@ def test_drop_copy_login_needs_its_own_current_token(cluster, desk, drop_copy):
     connection.skip_to_message(ClOrdID="secret", PossDupFlag="Y")
     desk.run_command("operator revoke acme-copy")
     assert "revoked" in connection.skip_to_message(MsgType=5)["Text"]
+
+    desk.run_command("firm create OTHER")
+    cluster.passwords["acme-copy"] = desk.create_operator("acme-copy", "viewer", "OTHER").token
+    connection = RawConnection(drop_copy, login="acme-copy").send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")
+    desk.run_command("account set-firm 2 OTHER")
+    open_session(cluster, 2).enter_order(1, client_order_id="own")
+    connection.expect_message(ClOrdID="own")
+    connection.log_out()
     wait_for_value(lambda: drop_copy.fetch_metric("fix_sessions"), 0)
     assert drop_copy.stop_process(signal.SIGTERM) == 0
 

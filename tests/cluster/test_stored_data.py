@@ -72,6 +72,18 @@ def test_first_feed_session_has_the_stored_instruments_and_orders(stored_cluster
         wait_for_value(read_books, (expected_states, expected_quantities))
 
 
+def test_order_record_replays_the_stored_logs(stored_cluster):
+    desk = RiskDesk(stored_cluster)
+    listed_orders = desk.fetch_json("orders list --firm default")["orders"]
+    for account_id in [1, 2, 3, 5, 6, 7]:
+        assert open_session(stored_cluster, account_id).restated_orders == {
+            order["order_id"]: order["open_quantity"] for order in listed_orders
+            if order["account_id"] == account_id}
+    desk.end_day()
+    expired_rows = [row for row in desk.export_orders("--allow-gaps") if row["reason"] == "expired"]
+    assert listed_orders and len(expired_rows) >= len(listed_orders)
+
+
 def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster, stored_state):
     stopped_cluster.run_command("new-generation", "--accept-data-loss", "--generation=1")
     stopped_cluster.start_nodes()

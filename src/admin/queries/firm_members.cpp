@@ -1,5 +1,7 @@
 #include "admin/queries/firm_members.h"
 
+#include <thread>
+
 #include "admin/queries/account_usage.h"
 
 namespace kestrel::admin {
@@ -55,6 +57,33 @@ ApiResult<FirmMembers::Pointer> FirmMemberCache::fetch_for_page(Call& call, Sequ
     entry = {*members, (*members)->sequence};
   }
   return members;
+}
+
+ApiResult<std::vector<AccountId>> FirmDirectory::list_accounts(Call& call, FirmId firm_id,
+                                                               Sequence min_sequence) {
+  constexpr Duration kLockTimeout = 3s;
+  constexpr Duration kMaxPause = 250ms;
+  const std::unique_lock lock{mutex_, kLockTimeout};
+  if (!lock) {
+    return make_api_error(kUnavailable, "no account service has sent the firms' accounts");
+  }
+  if (sequence_ < min_sequence) {
+    std::this_thread::sleep_for(copy_time_ - read_clocks().monotonic);
+    const MonotonicTime start_time = read_clocks().monotonic;
+    const auto copy = fetch_all_ledgers(call);
+    KESTREL_RETURN_IF_ERROR(copy);
+    account_ids_.clear();
+    for (const AccountLedger& ledger : copy->ledgers) {
+      account_ids_[ledger.firm_id].push_back(ledger.account_id);
+    }
+    for (auto& [id, account_ids] : account_ids_) {
+      std::ranges::sort(account_ids);
+    }
+    sequence_ = copy->first_sequence;
+    const MonotonicTime end_time = read_clocks().monotonic;
+    copy_time_ = end_time + std::min(4 * (end_time - start_time), kMaxPause);
+  }
+  return account_ids_[firm_id];
 }
 
 }  // namespace kestrel::admin

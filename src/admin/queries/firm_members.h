@@ -51,4 +51,19 @@ class FirmMemberCache {
   std::map<FirmName, Entry> entries_;
 };
 
+/// The accounts of every firm, from a copy of the ledgers that all order queries share. So any
+/// number of drop copies load the account services for at most a fifth of the time. Thread-safe.
+class FirmDirectory {
+ public:
+  /// Returns the firm's ascending accounts at `min_sequence` or a later one.
+  [[nodiscard]] ApiResult<std::vector<AccountId>> list_accounts(Call& call, FirmId firm_id,
+                                                                Sequence min_sequence);
+
+ private:
+  std::timed_mutex mutex_;  // Held during a copy.
+  std::map<FirmId, std::vector<AccountId>> account_ids_;
+  std::optional<Sequence> sequence_;
+  MonotonicTime copy_time_;  // The earliest for the next copy.
+};
+
 }  // namespace kestrel::admin

@@ -29,11 +29,14 @@ struct EngineCursor {
 struct ExportCursor {
   std::uint8_t generation = 0;
   std::uint32_t day_number = 0;
+  /// The stream had reached it after the last indexes were read, so it has every account of the
+  /// entries through them.
+  Sequence sequence{};
   std::vector<EngineCursor> engines;
 };
 
 std::string format_cursor(const ExportCursor& cursor) {
-  std::string text = fmt::format("{}-{}", cursor.generation, cursor.day_number);
+  std::string text = fmt::format("{}-{}-{}", cursor.generation, cursor.day_number, cursor.sequence);
   for (const EngineCursor& engine : cursor.engines) {
     text += fmt::format("-{}-{}-{}-{}", engine.position.index, engine.position.ordinal,
                         engine.last_index, engine.replica_index);
@@ -49,8 +52,8 @@ ApiResult<ExportCursor> parse_cursor(const std::string& text) {
     return index < fields.size() ? parse_unsigned(fields[index]).value_or(0) : 0;
   };
   ExportCursor cursor{static_cast<std::uint8_t>(get_number(0)),
-                      static_cast<std::uint32_t>(get_number(1))};
-  for (std::size_t index = 2; index < fields.size() && cursor.engines.size() < kMaxEngineCount;
+                      static_cast<std::uint32_t>(get_number(1)), Sequence{get_number(2)}};
+  for (std::size_t index = 3; index < fields.size() && cursor.engines.size() < kMaxEngineCount;
        index += kEngineFieldCount) {
     cursor.engines.push_back({{get_number(index), get_number(index + 1)},
                               get_number(index + 2),
@@ -108,8 +111,11 @@ ApiResult<OrderPage> OrderExport::read_page() {
     extend_cursor();
   }
   if (!cursor_text || std::ranges::any_of(cursor_.engines, &EngineCursor::has_entries)) {
-    // These follow the last indexes, so they have every account and symbol of the entries.
-    const auto account_ids = select_accounts(call_);
+    const auto sequence = call_.begin_read();
+    KESTREL_RETURN_IF_ERROR(sequence);
+    cursor_.sequence =
+        !cursor_text || is_following_ ? *sequence : std::min(cursor_.sequence, *sequence);
+    const auto account_ids = select_accounts(call_, cursor_.sequence);
     KESTREL_RETURN_IF_ERROR(account_ids);
     KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
       formatter_.emplace(format_, data.get_instruments(), cursor_.generation);
@@ -163,7 +169,7 @@ ApiResult<> OrderExport::start_cursor() {
     return make_api_error(kInvalidArgument, "day_number: {} is not from 1 to the current day, {}",
                           day_number, market.day_number);
   }
-  cursor_ = {static_cast<std::uint8_t>(generation_), day_number,
+  cursor_ = {static_cast<std::uint8_t>(generation_), day_number, Sequence{},
              std::vector<EngineCursor>(market.engine_count)};
   const bool is_current = day_number == market.day_number && generation_ == genesis_.generation;
   for (const auto& result : map_in_parallel(market.engine_count, [&](std::size_t index) {
@@ -276,23 +282,30 @@ void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages
       frontier = std::min(frontier, {pages[index]->header.next_time, index});
     }
   }
-  std::vector<std::tuple<WallTime, std::size_t, const OrderEvent*>> rows;
+  std::vector<std::pair<const OrderEvent*, std::size_t>> rows;
   for (std::size_t index = 0; index < pages.size(); ++index) {
     if (!pages[index]) {
       continue;
     }
     const auto& [header, events] = *pages[index];
+    const auto earlier_rows = std::exchange(rows, {});
+    auto earlier = earlier_rows.begin();
     auto event = events.begin();
     for (; event != events.end() && std::pair{event->time, index} <= frontier; ++event) {
-      rows.emplace_back(event->time, index, &*event);
+      for (; earlier != earlier_rows.end() && earlier->first->time <= event->time; ++earlier) {
+        rows.push_back(*earlier);
+      }
+      rows.emplace_back(&*event, index);
     }
+    rows.insert(rows.end(), earlier, earlier_rows.end());
     cursor_.engines[index].position = event != events.end() ? event->position
                                       : header.status == PageStatus::kDayEnded
                                           ? EngineCursor::kDayEnd
                                           : header.next_position;
   }
-  std::ranges::sort(rows);  // Within a page, addresses ascend with positions.
-  for (const auto& [time, engine_index, event] : rows) {
+  constexpr std::size_t kUsualRowSize = 160;
+  rows_.reserve(rows.size() * kUsualRowSize);
+  for (const auto& [event, engine_index] : rows) {
     formatter_->append_event(engine_index, *event, rows_);
   }
 }

@@ -82,24 +82,23 @@ ApiResult<bool> advance_archiving(Call& call, Json& result) {
 
 }  // namespace
 
-ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call) {
+ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call,
+                                                                 Sequence min_sequence) {
   KESTREL_RETURN_IF_ERROR(check_firm_argument(call));
   if (call.find_value<AccountId>("account_id")) {
     return call.fetch_ledger().map([&](const auto&) { return std::vector{call.get_account_id()}; });
   }
-  const auto members = FirmMembers::fetch(call);
-  KESTREL_RETURN_IF_ERROR(members);
-  if (*members == nullptr) {
+  const auto firm_id = call.resolve_firm();
+  KESTREL_RETURN_IF_ERROR(firm_id);
+  if (*firm_id == kAllFirms) {
     return std::nullopt;
   }
-  std::vector<AccountId> account_ids{(*members)->account_ids.begin(),
-                                     (*members)->account_ids.end()};
-  std::ranges::sort(account_ids);
-  return account_ids;
+  return call.get_cluster().get_firm_directory().list_accounts(call, *firm_id, min_sequence);
 }
 
 ApiResult<Json> list_open_orders(Call& call) {
-  const auto account_ids = select_accounts(call);
+  const auto account_ids =
+      call.begin_read().and_then(std::bind_front(select_accounts, std::ref(call)));
   KESTREL_RETURN_IF_ERROR(account_ids);
   if (!*account_ids) {
     return make_api_error(kInvalidArgument, "account_id or firm is required");

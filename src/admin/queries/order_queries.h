@@ -6,8 +6,9 @@
 namespace kestrel::admin {
 
 /// Returns the ascending ids that the arguments `account_id` and `firm` select, or std::nullopt
-/// for all accounts. An account that has had an order before this call is not overlooked.
-[[nodiscard]] ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call);
+/// for all accounts. A firm's accounts reflect at least `min_sequence`.
+[[nodiscard]] ApiResult<std::optional<std::vector<AccountId>>> select_accounts(
+    Call& call, Sequence min_sequence);
 
 // order_endpoints.cpp lists each handler's purpose and parameters.
 ApiResult<Json> list_open_orders(Call& call);

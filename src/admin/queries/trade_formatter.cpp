@@ -2,8 +2,7 @@
 
 #include <fmt/compile.h>
 
-#include <iomanip>
-#include <sstream>
+#include <boost/algorithm/string/replace.hpp>
 #include <utility>
 
 #include "admin/event_json.h"
@@ -17,13 +16,14 @@ constexpr std::size_t kMaxRowSize = 512;  // The fields' widest values need abou
 
 std::string escape_csv_cell(std::string text) {
   // The apostrophe keeps a spreadsheet from evaluating the cell. Readers remove a leading one.
-  if (text.find_first_of("=+-@'") == 0) {
+  if (text.substr(0, 1).find_first_of("=+-@'\t\r") == 0) {
     text.insert(0, 1, '\'');
   }
-  if (text.find_first_of("\",;") == std::string::npos) {
+  if (text.find_first_of("\",;\n\r") == std::string::npos) {
     return text;
   }
-  return (std::ostringstream{} << std::quoted(text, '"', '"')).str();
+  boost::replace_all(text, "\"", "\"\"");
+  return '"' + text + '"';
 }
 
 std::string_view TimeFormatter::format_time(WallTime time) {

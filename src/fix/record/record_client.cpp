@@ -18,6 +18,13 @@ Value find_value(std::initializer_list<std::pair<std::string_view, Value>> value
   return entry == values.end() ? default_value : entry->second;
 }
 
+/// A client's control character could end a FIX field, so each becomes "?".
+std::string get_client_text(const json& row, const char* key) {
+  std::string text = row.value(key, "");
+  std::ranges::replace_if(text, [](unsigned char value) { return value < ' '; }, '?');
+  return text;
+}
+
 /// Takes RFC 3339 in UTC, with nanoseconds.
 WallTime parse_time(const std::string& text) {
   using namespace std::chrono;
@@ -40,7 +47,7 @@ OrderTerms parse_terms(const json& row, Price price) {
   using enum OrderDuration;
   const std::string order_type = row.value("order_type", "");
   OrderTerms terms{.order_id = row.value("order_id", OrderId{}),
-                   .client_order_id = row.value("client_order_id", ""),
+                   .client_order_id = get_client_text(row, "client_order_id"),
                    .quantity = row.value("quantity", Quantity{}),
                    .price = order_type == "market" ? static_cast<Price>(ouch::kMarketPrice) : price,
                    .time_in_force = find_value({{"ioc", kImmediateOrCancel},
@@ -88,7 +95,7 @@ RecordedEvent parse_event(const json& row) {
                       .sided_liquidity = parse_liquidity(row.value("liquidity", ""), side),
                       .reason = row.value("reason", ""),
                       .username = row.value("username", ""),
-                      .label = row.value("label", "")};
+                      .label = get_client_text(row, "label")};
   char separator = 0;
   std::istringstream{event.id} >> event.generation >> separator >> event.engine_index >>
       separator >> event.position.first >> separator >> event.position.second;

@@ -37,6 +37,7 @@ class RebuiltLogin {
     store_.save_request(report.at(Tag::kClOrdId), order.key);
     if (event.match_number != MatchNumber{}) {
       store_.save_execution(report.at(Tag::kExecId), order.key);
+      store_.mark_execution_rebuilt(report.at(Tag::kExecId), order.key);
       report[Tag::kPossResend] = "Y";
       queue_report(std::move(report));
     } else if (!order.is_open()) {
