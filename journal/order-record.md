@@ -52,4 +52,35 @@ reflect, and waiting requests share one copy.
 
 ## Measurements
 
-MEASUREMENTS
+All are from the quick build on four CPUs of a machine with a load average above 100, so wall times are upper bounds. The tail at 3M
+orders/s was not compared with and without the record.
+
+| On the order path, alternating | With the hooks | Without |
+|---|---|---|
+| `match_requests/standard/batch:4`, CPU ns a request | 163, 161, 144, 149, 136, 151 | 147, 145, 144, 153, 145, 151 |
+| Its instructions in `Engine::on_messages`, by callgrind | 4,343.5M | 4,346.9M |
+| `replay_gateway`, ns a request | 854, 511, 485 | 561, 486, 483 |
+
+One run each, after `kestrel bench` with 40,000 accounts and two engines:
+
+| Seconds | 0.8M orders | 9.8M orders |
+|---|---|---|
+| `orders list --account-id`; again | 0.17; 0.04 | 0.44; 0.06 |
+| `orders list --firm`, 32,600 orders | 0.9 | 1.2 |
+| `orders rejects` | 0.03 | 0.04 |
+| `orders export --account-id` | 0.4 | 3.9 |
+| `orders export`, 1.4M and 14.3M rows | 2.7 | 27.9 |
+| `orders coverage` | 0.1 | 0.4 |
+| `orders archive` | 0.4 | 1.0 |
+
+A replay takes 0.64 µs of CPU an order, so one replica reads about 1.5M orders/s. A whole export is bound by the admin node, at 1.2 µs a
+row in a flat profile: a day at 3M orders/s takes about eight times its duration. Its pages could be formatted in parallel. A filtered
+export still replays every order, because matching needs them all.
+
+| With QuickFIX | Usual | Ten times |
+|---|---|---|
+| The drop copy sends a day of 12,000 and 102,000 reports | 0.9 s | 6.0 s |
+| Its lag behind the OUCH report, median and maximum of 40 | 82 and 151 ms | 103 and 159 ms |
+| A rebuild from 14,000 and 122,000 rows | 0.5 s | 3.7 s |
+
+The drop copy takes 38 µs a report on one thread, so a process carries about 25,000 a second for all its sessions.
