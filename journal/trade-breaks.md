@@ -39,3 +39,22 @@ An execution cursor counts breaks. A client that follows the 0.3.1 manual counts
 be low, and its next login would repeat an execution. Such a session is therefore closed at a live break, and the end marker corrects it.
 
 A killed account has no owner, so no live report. Its session is closed if the ledger's count of breaks exceeds that of the kill's fences.
+
+## Cost
+
+Instructions in `NodeReplay::run_until` of `node_benchmark`, by Callgrind, in millions. The engine's order path has no new code; its
+difference is not explained.
+
+| Node | 51db9e68, before | 2438746d |
+|---|---|---|
+| Gateway | 2,318.0 | 2,318.7 |
+| Engine leader | 4,574.9 | 4,466.7 |
+
+The FIX adapter stores one more row for each fill, so that a break can name its order. That was not timed.
+
+Whole commands, in ms, with 15 nodes on four CPUs of a busy machine:
+
+| Events in the day | Five of `trades break` | `day show` | `trades export --day-number` | Without the option |
+|---|---|---|---|---|
+| 224,000 | 87, 72, 47, 41, 45 | 18 to 35 | 275 | 352 |
+| 1,410,000 | 41, 56, 36, 57, 91 | 32 to 37 | 1,361 | 1,227 |
