@@ -15,6 +15,7 @@ from kestrel_client import (
 )
 from support.cluster import KESTREL
 from support.feed import fetch_feeds
+from support.fix import DropCopy
 from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, get_credentials, open_session
 from support.waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
@@ -26,6 +27,17 @@ MAKER_ID, TAKER_ID = 1, LARGE_ACCOUNT_IDS[0]
 @pytest.fixture
 def cluster(start_exchange):
     return start_exchange()
+
+
+@pytest.fixture
+def drop_copy(cluster, desk):
+    """Return a session that gets the market maker's reports."""
+    desk.run_command("firm create MAKERS")
+    desk.run_command("account set-firm", MAKER_ID, "MAKERS")
+    cluster.passwords["copy"] = desk.create_operator("copy", "viewer", "MAKERS").token
+    server = DropCopy(cluster)
+    yield server.start_initiator("copy").wait_for_logon()
+    server.close()
 
 
 class Market:
@@ -110,7 +122,20 @@ def sum_exported_fills(rows):
             for (key, order_id, price), quantity in quantities.items() if quantity != 0}
 
 
-def test_market_maker_stays_exact_through_a_day_with_faults(cluster, desk):
+def receive_copied_fills(drop_copy, row_count):
+    """Return them as rows of the trade export."""
+    rows = []
+    while len(rows) < row_count:
+        report = drop_copy.receive_message()
+        if report["ExecType"] in "FH":
+            sign = "-" if report["ExecType"] == "H" else ""
+            rows.append({"match_number": report["SecondaryExecID"], "price": report["LastPx"],
+                         "side": "buy" if report["Side"] == "1" else "sell",
+                         "quantity": sign + report["LastQty"]})
+    return rows
+
+
+def test_market_maker_stays_exact_through_a_day_with_faults(cluster, desk, drop_copy):
     desk.apply_action("account set-mode", MAKER_ID, "net")
     desk.apply_action("market set-rules --volatility-bps 200 --volatility-call-ms 600000")
     desk.apply_action("market call --auction opening")
@@ -176,6 +201,8 @@ def test_market_maker_stays_exact_through_a_day_with_faults(cluster, desk):
         row | {"quantity": f"-{row['quantity']}"} if row["event"] == "broken" else row
         for row in desk.export_orders("--day-number", 1)
         if row["account_id"] == str(MAKER_ID) and row["match_number"])
+    copied_rows = receive_copied_fills(drop_copy, len(rows))
+    assert copied_rows == [{name: row[name] for name in copied_rows[0]} for row in rows]
     positions = desk.fetch_json("account positions", MAKER_ID)["positions"]
     assert market.maker.position == positions[0]["position"] == -80
 
