@@ -172,14 +172,11 @@ void PlainRecovery::add_execution(const ClientReport& report) {
   if (report.order_id <= forgotten_order_id_) {
     return;
   }
-  auto order = std::ranges::lower_bound(executed_orders_, report.order_id, {}, &ExecutedOrder::id);
-  if (order == executed_orders_.end() || order->id != report.order_id) {
-    order = executed_orders_.insert(order, {report.order_id});
-  }
-  order->add_execution(report);
+  executed_orders_.try_emplace(report.order_id, ExecutedOrder{report.order_id})
+      .first->second.add_execution(report);
   if (executed_orders_.size() > kMaxEntryCount) {
-    forgotten_order_id_ = executed_orders_.front().id;
-    executed_orders_.pop_front();
+    forgotten_order_id_ = executed_orders_.begin()->first;
+    executed_orders_.erase(executed_orders_.begin());
   }
 }
 
@@ -187,9 +184,8 @@ std::optional<PlainRecovery::ExecutedOrder> PlainRecovery::find_executions(Order
   if (order_id <= forgotten_order_id_) {
     return std::nullopt;
   }
-  const auto order = std::ranges::lower_bound(executed_orders_, order_id, {}, &ExecutedOrder::id);
-  return order != executed_orders_.end() && order->id == order_id ? *order
-                                                                  : ExecutedOrder{order_id};
+  const auto entry = executed_orders_.find(order_id);
+  return entry != executed_orders_.end() ? entry->second : ExecutedOrder{order_id};
 }
 
 // A live order's answer was its restatement, and a filled order's was its executions.

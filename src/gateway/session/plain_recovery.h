@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
-#include <boost/container/deque.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <optional>
@@ -111,7 +112,7 @@ class PlainRecovery {
   boost::unordered_flat_set<OrderId> answered_ids_;
   boost::unordered_flat_set<OrderId> withheld_ids_;
   bool has_withheld_execution_ = false;
-  boost::container::deque<ExecutedOrder> executed_orders_;  // The highest ids, ascending.
+  absl::btree_map<OrderId, ExecutedOrder> executed_orders_;  // The highest ids.
   std::vector<ClientReport> withheld_reports_;
   std::optional<DeferredOrders> deferred_orders_;
   std::vector<ClientReport> due_reports_;
