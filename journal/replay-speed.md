@@ -25,4 +25,20 @@ Prefetching the next answer, or asking several replicas at once, was not tried.
 | 2,048, delivered at once, and the single-row decoder | 602, 546, 658 | 515, 501, 517 | 3,747, 3,691, 3,762 |
 
 The final form, in which a ready replay also keeps the gateway from sleeping, was measured only on four CPUs of a loaded host, with 177,000 of 527,000 rows:
-472 and 418 for the login and 713 and 697 for the export, against 147 and 523 in one run before. The goal of 1,000 is not reached.
+472 and 418 for the login and 713 and 697 for the export, against 147 and 523 in one run before.
+
+## A longer journal
+
+Those journals had no closed file, and the first query probably spent much of its time on indexing the open one. With 5.3 million rows, of which the account has 478,000, the
+largest cost in a profile was the plain session's sorted deque of executed orders: executions do not arrive in the order of their ids. It is now a B-tree. These runs alternated on four
+CPUs of a loaded host, with three logins and exports each.
+
+| Executed orders | Plain login | Export of the account | Export of all |
+|---|---|---|---|
+| B-tree | 1,362, 1,533, 1,306 | 702, 951, 960 | 3,650 |
+| Deque | 1,043, 998, 995 | 755, 895, 904 | 3,551 |
+| B-tree | 1,381, 1,380, 1,497 | 661, 943, 1,266 | 3,761 |
+| Deque | 1,280, 1,173, 1,094 | 816, 1,190, 1,318 | 6,051 |
+
+The login's goal of 1,000 is met. The export of one account remains three to seven times slower for each row than that of all. It reads a whole block for each 23 rows, and
+asks for no answer in advance.

@@ -1,7 +1,7 @@
 # K22: the stream stalls when background work falls behind
 
 Status: partly fixed. The known ways in which one slow node stalls the others are gone; a host without enough CPU still
-refuses orders.
+refuses orders. At the peak with 4% of every CPU withheld, `pinned` refused none, and `fleet` did in [some runs](../fault-table.md).
 
 Found by: a model that read the project's records; a model tester of the stream named the cause below as a lead.
 
