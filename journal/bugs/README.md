@@ -8,6 +8,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
+- [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 
 ## Partly fixed

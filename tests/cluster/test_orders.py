@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import json
+import re
 import time
 
 import pytest
@@ -11,10 +12,11 @@ from kestrel_client.messages import (
     Accepted, Canceled, CancelOrder, Executed, MassCancel, MassCancelResponse, Rejected, Replaced,
     ReplaceOrder,
 )
-from support.cluster import kill_nodes
+from support.cluster import kill_nodes, run_kestrel
 from support.session import (
-    BALANCE, FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session,
+    BALANCE, FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session, send_login,
 )
+from support.waiting import wait_until
 
 
 def test_replace_and_cancel_change_the_reservation(start_exchange):
@@ -38,6 +40,31 @@ def test_mass_cancel_selects_one_symbol_or_all(start_exchange):
         assert sorted(canceled_ids) == expected_ids
         session.expect_report(MassCancelResponse)
     assert session.query_balance().reserved == 0
+
+
+@pytest.mark.parametrize("is_login_pending", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="mass-cancel-split: the gateway sends one Cancel for each order",
+    raises=pytest.fail.Exception, strict=True))])
+def test_mass_cancel_takes_effect_at_one_log_position(start_exchange, is_login_pending):
+    cluster = start_exchange()
+    session = open_session(cluster)
+    order_ids = [session.enter_order(1) for _ in range(2)]
+    if is_login_pending:
+        kill_nodes(cluster.get_nodes("engine-1"))
+        session = send_login(cluster, gateway_index=1)
+        session.expect_login()
+    session.send_requests(MassCancel(len(order_ids) + 1))
+    for _ in order_ids:
+        while not isinstance(session.receive_report(), Canceled):
+            pass
+    directory = cluster.find_leader("engine-0").data_directory
+
+    def list_cancel_types():
+        log = run_kestrel("journal", "log", directory, "--account-id", 1).stdout
+        return re.findall(r"type=((?:mass_)?cancel)\b", log)
+
+    if (request_types := wait_until(list_cancel_types)) != ["mass_cancel"]:
+        pytest.fail(f"the engine logged the Mass Cancel as {request_types}")
 
 
 def test_matches_by_price_then_time_and_cancels_the_immediate_remainder(start_exchange):
