@@ -18,4 +18,3 @@ kestrel_add_benchmark(node kestrel_node_replay)
 
 add_subdirectory(central_check)
 kestrel_add_benchmark(checkpoint)
-kestrel_add_benchmark(parallel_apply kestrel_sequencer)
