@@ -31,6 +31,24 @@ class ExchangeState {
     publish_events({&event, 1});
     return event.sequence;
   }
+  /// As publish_events, in two steps. It writes the whole `event`, which publish_reports must get
+  /// before any other event is published.
+  [[gnu::always_inline]] void sequence_report(AccountId account_id, const TradeReport& report,
+                                              StreamEvent& event) {
+    last_sequence_ = last_sequence_ + 1;
+    event.sequence = last_sequence_;
+    event.account_id = account_id;
+    event.type = EventType::kTradeReport;
+    event.padding = 0;
+    static_assert(sizeof(report) == sizeof(event.body));
+    ledgers_.link_report(event, report);
+    // Constructed in place: a copy of a struct that was just written stalls on store forwarding.
+    new (event.body.data()) TradeReport{report.match_number,  report.time,  report.order_id,
+                                        report.quantity,      report.price, report.reserve_price,
+                                        report.instrument_id, report.side,  report.liquidity,
+                                        report.chain_quantity};
+  }
+  void publish_reports(EventSpan reports) { sink_(reports); }
 
   /// Adds the operator, accounts and login of `source` that `request` names, unless this state has
   /// them.

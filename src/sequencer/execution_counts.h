@@ -11,7 +11,7 @@ namespace kestrel {
 /// each engine's increments wait for a batch, and then touch only its own pages.
 class ExecutionCounts {
  public:
-  void add_execution(AccountIndex index) {
+  [[gnu::always_inline]] void add_execution(AccountIndex index) {
     while (counts_.size() <= index) [[unlikely]] {
       counts_.push_back(0);
     }

@@ -97,7 +97,11 @@ void LedgerStore::load_state(Bytes& checkpoint) {
   }
 }
 
-void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {
+void LedgerStore::link_event(StreamEvent& event) {
+  if (event.type == EventType::kTradeReport) {
+    return link_report(event, event.get_body<TradeReport>());
+  }
+  const AccountIndex index = get_index(event.account_id);
   AccountLedger ledger = get_ledger(index);
   event.previous_sequence = ledger.last_sequence;
   if (event.type != EventType::kEpochGranted && event.type != EventType::kAccountKilled) {

@@ -30,16 +30,13 @@ class LedgerStore {
 
   /// Sets the previous sequence of an existing account's `event` and, unless it changes the epoch,
   /// its owner. Then applies it.
-  [[gnu::always_inline]] void link_event(StreamEvent& event) {
-    const AccountIndex index = indexes_.find_index(event.account_id);
-    KESTREL_ASSERT(index != kNoAccountIndex, "account {} is unknown", event.account_id);
-    if (event.type != EventType::kTradeReport) [[unlikely]] {
-      return link_control_event(index, event);
-    }
+  void link_event(StreamEvent& event);
+  /// As link_event, for an `event` whose body is `report`.
+  [[gnu::always_inline]] void link_report(StreamEvent& event, const TradeReport& report) {
+    const AccountIndex index = get_index(event.account_id);
     ChainHead& head = heads_[index];
     event.previous_sequence = get_last_sequence(head);
     event.owner = head.get_owner();
-    const auto report = event.get_body<TradeReport>();
     add_fill(head.filled, report);
     const Money value = compute_notional(report.price, report.quantity);
     head.position += report.side == Side::kBuy ? value : Money{-value.units};
@@ -103,11 +100,15 @@ class LedgerStore {
     return head.get_sequence_offset() == 0 ? Sequence{}
                                            : base_sequence_ + head.get_sequence_offset();
   }
-  void link_control_event(AccountIndex index, StreamEvent& event);
   [[gnu::always_inline]] void count_execution(AccountIndex index, MatchNumber match_number) {
     if (!execution_counts_.empty()) [[likely]] {
       execution_counts_.at(to_underlying(get_engine_id(match_number))).add_execution(index);
     }
+  }
+  [[nodiscard, gnu::always_inline]] AccountIndex get_index(AccountId account_id) const {
+    const AccountIndex index = indexes_.find_index(account_id);
+    KESTREL_ASSERT(index != kNoAccountIndex, "account {} is unknown", account_id);
+    return index;
   }
 
   Sequence base_sequence_;

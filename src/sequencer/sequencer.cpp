@@ -115,14 +115,11 @@ void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& tran
 void Sequencer::apply_messages(Bytes& messages) {
   while (!messages.empty() && !admin_.has_unfinished_request()) {
     if (get_message_type(messages) == MessageType::kTrade) [[likely]] {
-      on_trade(load_value<Trade>(messages));
-      messages = messages.subspan(sizeof(Trade));
+      messages = messages.subspan(apply_trades(messages));
     } else {
-      publish_reports();
       dispatch_message(command_peer_, consume_message(messages));
     }
   }
-  publish_reports();
   if (state_.are_sequences_exhausted() && !admin_.has_unfinished_request()) [[unlikely]] {
     admin_.close_market();
   }
@@ -185,10 +182,30 @@ void Sequencer::on_message(NodeId engine, const UsageReport& report) {
   admin_.on_usage_report(engine, report);
 }
 
-void Sequencer::on_trade(const Trade& trade) {
+/// Each trade prefetches the ledgers of a later one, so that the misses overlap the work.
+std::size_t Sequencer::apply_trades(Bytes messages) {
+  constexpr std::size_t kPrefetchDistance = kPrefetchBatchSize / 2 * sizeof(Trade);
+  std::size_t end = 0;
+  std::size_t offset = 0;
+  do {
+    while (end < std::min(offset + kPrefetchDistance, messages.size()) &&
+           load_unaligned<MessageType>(&messages[end]) == MessageType::kTrade) {
+      const auto trade = load_unaligned<Trade>(&messages[end]);
+      state_.get_ledgers().prefetch_account(trade.maker.account_id);
+      state_.get_ledgers().prefetch_account(trade.taker.account_id);
+      end += sizeof(Trade);
+    }
+    on_trade(load_unaligned<Trade>(&messages[offset]));
+    offset += sizeof(Trade);
+  } while (offset < end);
+  publish_reports();
+  return end;
+}
+
+[[gnu::always_inline]] inline void Sequencer::on_trade(const Trade& trade) {
   add_report(trade, trade.maker, trade.maker_side, /*is_maker=*/true);
   add_report(trade, trade.taker, trade.taker_side, /*is_maker=*/false);
-  if (reports_.size() == reports_.capacity()) {
+  if (unpublished_count_ == reports_.size()) {
     publish_reports();
   }
 }
@@ -196,29 +213,23 @@ void Sequencer::on_trade(const Trade& trade) {
 [[gnu::always_inline]] inline void Sequencer::add_report(const Trade& trade,
                                                          const TradeParty& party, Side side,
                                                          bool is_maker) {
-  state_.get_ledgers().prefetch_account(party.account_id);
   const bool has_chain = is_maker ? trade.has_maker_chain : trade.has_taker_chain;
-  // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
-  StreamEvent& event = reports_.emplace_back();
-  event.account_id = party.account_id;
-  event.type = EventType::kTradeReport;
-  new (event.body.data())
-      TradeReport{.match_number = trade.match_number,
-                  .time = trade.time,
-                  .order_id = party.order_id,
-                  .quantity = trade.quantity,
-                  .price = trade.price,
-                  .reserve_price = has_chain ? trade.price : party.reserve_price,
-                  .instrument_id = trade.instrument_id,
-                  .side = side,
-                  .liquidity = select_liquidity(trade.cross, is_maker),
-                  .chain_quantity = has_chain ? to_underlying(party.reserve_price) : 0};
+  const TradeReport report{.match_number = trade.match_number,
+                           .time = trade.time,
+                           .order_id = party.order_id,
+                           .quantity = trade.quantity,
+                           .price = trade.price,
+                           .reserve_price = has_chain ? trade.price : party.reserve_price,
+                           .instrument_id = trade.instrument_id,
+                           .side = side,
+                           .liquidity = select_liquidity(trade.cross, is_maker),
+                           .chain_quantity = has_chain ? to_underlying(party.reserve_price) : 0};
+  state_.sequence_report(party.account_id, report, reports_[unpublished_count_++]);
 }
 
 void Sequencer::publish_reports() {
-  state_.publish_events({reports_.data(), reports_.size()});
-  report_count_.add(reports_.size());
-  reports_.clear();
+  report_count_.add(unpublished_count_);
+  state_.publish_reports({reports_.data(), std::exchange(unpublished_count_, 0)});
 }
 
 }  // namespace kestrel

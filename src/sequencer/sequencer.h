@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <array>
 
 #include "channel/service.h"
 #include "sequencer/account_grants.h"
@@ -57,7 +57,9 @@ class Sequencer final : public Service {
   void on_message(NodeId engine, const StatusReport& report);
   void on_message(NodeId engine, const UsageReport& report);
   void on_message(NodeId /*engine*/, const BreakReport& report) { admin_.on_break_report(report); }
-  void on_message(NodeId /*engine*/, const Trade& trade) { on_trade(trade); }
+  void on_message(NodeId /*engine*/, const Trade& trade) { apply_trades(to_bytes(trade)); }
+  /// Returns the size of the trades at the start of `messages`.
+  std::size_t apply_trades(Bytes messages);
   void on_trade(const Trade& trade);
   void add_report(const Trade& trade, const TradeParty& party, Side side, bool is_maker);
   void publish_reports();
@@ -72,9 +74,9 @@ class Sequencer final : public Service {
   EntryTime command_time_;
   ByteBuffer deferred_buffer_;  // The messages of this command that follow an unfinished request.
   Bytes deferred_messages_;     // The unread part of `deferred_buffer_`.
-  /// Not published yet, so that their ledgers' cache misses overlap. Empty between messages of
-  /// other types, and between commands.
-  boost::container::static_vector<StreamEvent, 128> reports_;
+  /// The first `unpublished_count_` await the sink. There are none outside apply_trades.
+  alignas(sizeof(StreamEvent)) std::array<StreamEvent, 128> reports_;
+  std::size_t unpublished_count_ = 0;
   Metric& report_count_;
   std::size_t genesis_instrument_count_;
   RuleVersion rule_version_ = kCurrentRuleVersion;
