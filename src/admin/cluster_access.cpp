@@ -26,7 +26,7 @@ ClusterAccess::ClusterAccess(const Deployment& deployment, const Genesis& genesi
                              AdminNode& node)
     : initial_deployment_{deployment},
       genesis_{genesis},
-      fingerprint_{compute_fingerprint(genesis, deployment.cluster.engine_count)},
+      fingerprint_{compute_fingerprint(genesis)},
       loop_{loop},
       node_{node},
       deployment_{std::make_shared<Deployment>(deployment)},

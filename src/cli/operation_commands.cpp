@@ -15,6 +15,7 @@ namespace {
 struct Options {
   std::string name;
   std::string host_entry;
+  std::vector<std::string> host_entries;
   std::vector<std::string> node_names;
   RotationStep step{};
   int timeout_seconds = 300;
@@ -50,6 +51,16 @@ Result<> run_add_admin(const LocalCluster& cluster, const Options& options) {
   Deployment& deployment = *layout;
   KESTREL_RETURN_IF_ERROR(add_node(deployment, Role::kAdmin, options.host_entry));
   return save_layout(deployment);
+}
+
+Result<> run_add_engine(const LocalCluster& cluster, const Options& options) {
+  auto layout = load_unresolved_layout(cluster.get_deployment().config_path);
+  KESTREL_RETURN_IF_ERROR(layout);
+  KESTREL_RETURN_IF_ERROR(add_engine(*layout, options.host_entries));
+  KESTREL_RETURN_IF_ERROR(save_layout(*layout));
+  fmt::print("Then run `kestrel cluster restart` on each in turn. The next day has engine {}.\n",
+             layout->nodes.back().id.index);
+  return {};
 }
 
 Result<> run_reload(const LocalCluster& cluster) {
@@ -143,6 +154,11 @@ void add_operation_commands(CLI::App& parent) {
       ->required();
   add_command("add-admin", "Add an admin node to the config", run_add_admin)
       ->add_option("--on", options->host_entry, kHostDescription)
+      ->required();
+  add_command("add-engine", "Add an engine to the config", run_add_engine)
+      ->add_option("--on", options->host_entries,
+                   "The hosts of its replicas, each as for add-gateway")
+      ->expected(1, kReplicaCount)
       ->required();
 
   auto* move = add_command("move", "Assign nodes to another host in the config", run_move);

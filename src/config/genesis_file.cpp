@@ -365,8 +365,8 @@ bool is_foreign_genesis(const Genesis& genesis, const SecretKey& identity_key) {
          genesis.id != compute_genesis_id(genesis, identity_key);
 }
 
-std::uint64_t compute_fingerprint(const Genesis& genesis, std::size_t engine_count) {
-  return compute_content_hash(genesis, engine_count);
+std::uint64_t compute_fingerprint(const Genesis& genesis) {
+  return compute_content_hash(genesis, genesis.engine_count);
 }
 
 }  // namespace kestrel

@@ -35,8 +35,8 @@ namespace kestrel {
 /// 0, or of a file of 0.2.0 or earlier, covers none.
 [[nodiscard]] bool is_foreign_genesis(const Genesis& genesis, const SecretKey& identity_key);
 
-/// Hashes what all nodes must agree on: the generation, `engine_count`, the instrument map, and the
-/// accounts and logins. Nodes with different fingerprints refuse each other.
-[[nodiscard]] std::uint64_t compute_fingerprint(const Genesis& genesis, std::size_t engine_count);
+/// Hashes what all nodes must agree on: the generation, its first engine count, the instrument map,
+/// and the accounts and logins. Nodes with different fingerprints refuse each other.
+[[nodiscard]] std::uint64_t compute_fingerprint(const Genesis& genesis);
 
 }  // namespace kestrel

@@ -55,6 +55,7 @@ enum class SectionTag : std::uint32_t {
   kUsageMeasurements = 140,   // Of the sequencer.
   kBreakCounts = 150,         // Of an engine.
   kTradeBreaks = 151,         // Of the sequencer.
+  kSequencedPrices = 160,     // Of the sequencer.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -73,6 +74,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kLastPrices:
     case SectionTag::kBreakCounts:
     case SectionTag::kTradeBreaks:
+    case SectionTag::kSequencedPrices:
     case SectionTag::kFeed:
     case SectionTag::kBookJobs:
     case SectionTag::kExchangeState:

@@ -65,6 +65,7 @@ void use_order_id(EngineAccount& account, OrderId order_id) {
 
 Engine::Engine(const NodeContext& context, ChannelTable& channels)
     : channels_{channels},
+      engine_id_{static_cast<EngineId>(context.node_id.index)},
       accounts_{context.genesis.accounts},
       orders_{context.nonce},
       market_{context.genesis.market},
@@ -834,6 +835,17 @@ bool Engine::changes_band(const Instrument& instrument) const {
              PriceRange{instrument.lower_band, instrument.upper_band};
 }
 
+void Engine::on_command(const InstrumentHandover& handover) {
+  if (handover.instrument.engine_id != engine_id_) {
+    market_.remove_instrument(handover.instrument.id);
+    statuses_.remove_instrument(handover.instrument.id);
+    return feed_.remove_instrument(handover.instrument.id);
+  }
+  set_instrument(handover.instrument, /*is_moved_here=*/true);
+  last_trades_.adopt_price(handover.instrument.id, handover.last_price);
+  statuses_.restore_status(handover.status);
+}
+
 void Engine::change_instrument(const Instrument& instrument) {
   if (instrument.is_delisted()) {
     auctioneer_.close_instrument(instrument.id);
@@ -855,10 +867,12 @@ void Engine::change_instrument(const Instrument& instrument) {
   }
 }
 
-void Engine::set_instrument(const Instrument& instrument) {
-  market_.set_instrument(instrument.id,
-                         {instrument.is_delisted() ? Price{} : instrument.tick_size,
-                          instrument.lower_band, instrument.upper_band, instrument.is_halted});
+void Engine::set_instrument(const Instrument& instrument, bool is_moved_here) {
+  market_.set_instrument(instrument.id, {.tick_size = instrument.is_delisted() ? Price{} : instrument.tick_size,
+                                         .lower_band = instrument.lower_band,
+                                         .upper_band = instrument.upper_band,
+                                         .is_halted = instrument.is_halted,
+                                         .is_moved_here = is_moved_here});
   orders_.add_instrument(instrument.id, instrument.tick_size);
 }
 

@@ -129,6 +129,7 @@ class Engine : public Service {
 
   void on_command(const EngineCommand& command);
   void on_command(const FirmControl& control);
+  void on_command(const InstrumentHandover& handover);
   void apply_event(const StreamEvent& event);
   void complete_commands();
   void apply_control(AccountId account_id, Sequence sequence);
@@ -136,7 +137,7 @@ class Engine : public Service {
   void report_usage(const StreamEvent& event);
   [[nodiscard]] bool changes_band(const Instrument& instrument) const;
   void change_instrument(const Instrument& instrument);
-  void set_instrument(const Instrument& instrument);
+  void set_instrument(const Instrument& instrument, bool is_moved_here = false);
   void set_market(const MarketState& market, Sequence sequence);
   void start_day(Sequence sequence);
   void close_day();
@@ -145,6 +146,7 @@ class Engine : public Service {
   void update_trade_day();
 
   ChannelTable& channels_;
+  EngineId engine_id_;
   StepQueue steps_;
   EngineAccountTable accounts_;
   OrderStore orders_;

@@ -22,18 +22,26 @@ void FeedWriter::set_time(WallTime time) { timestamp_ = ouch::to_timestamp(time)
 
 void FeedWriter::list_instrument(InstrumentId instrument_id, const Symbol& symbol) {
   if (is_listed(instrument_id)) {
+    directory_[to_underlying(instrument_id)].is_leaving = false;
     return;
   }
   const std::size_t index = to_underlying(instrument_id);
   directory_.resize(std::max(directory_.size(), index + 1));
   directory_[index] = {.symbol = symbol, .is_listed = true};
-  has_added_instruments_ = true;
+  is_directory_changed_ = true;
   write_message(instrument_id, itch::Directory{.symbol = symbol});
 }
 
 void FeedWriter::delist_instrument(InstrumentId instrument_id) {
   set_trading_state(instrument_id, itch::TradingState::kHalted, kDelistedReason);
-  has_added_instruments_ = true;  // The directory differs from that of the genesis.
+  is_directory_changed_ = true;  // The directory differs from that of the genesis.
+}
+
+void FeedWriter::remove_instrument(InstrumentId instrument_id) {
+  if (is_listed(instrument_id)) {
+    directory_[to_underlying(instrument_id)].is_leaving = true;
+    is_directory_changed_ = true;
+  }
 }
 
 void FeedWriter::set_trading_state(InstrumentId instrument_id, itch::TradingState state,
@@ -57,6 +65,8 @@ void FeedWriter::start_session(std::uint32_t day_number, std::span<const Order* 
   for (Listing& listing : directory_) {
     listing.is_listed = listing.is_listed && listing.reason != kDelistedReason;
   }
+  std::ranges::replace_if(
+      directory_, [](const Listing& listing) -> bool { return listing.is_leaving; }, Listing{});
   append_marker(FeedMarker::Kind::kSessionStart);
   write_system_event(itch::SystemCode::kFirstMessage);
   write_directory();
@@ -108,7 +118,7 @@ void FeedWriter::load_state(Bytes& checkpoint) {
   std::uint64_t timestamp = 0;
   load_fields(checkpoint, next_, timestamp, directory_, system_codes_);
   timestamp_ = timestamp;
-  has_added_instruments_ = true;
+  is_directory_changed_ = true;
 }
 
 void FeedWriter::clear_state() {
@@ -121,7 +131,7 @@ void FeedWriter::clear_state() {
       list_instrument(instrument.id, instrument.symbol);
     }
   }
-  has_added_instruments_ = false;
+  is_directory_changed_ = false;
 }
 
 void FeedWriter::append_marker(FeedMarker::Kind kind) {

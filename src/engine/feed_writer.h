@@ -79,6 +79,8 @@ class FeedWriter {
   void list_instrument(InstrumentId instrument_id, const Symbol& symbol);
   /// Halts it, and omits it from the next session's directory.
   void delist_instrument(InstrumentId instrument_id);
+  /// The instrument stays listed until the next session.
+  void remove_instrument(InstrumentId instrument_id);
   /// Writes nothing if both values are unchanged, or if the instrument is not listed.
   void set_trading_state(InstrumentId instrument_id, itch::TradingState state,
                          itch::Reason reason = itch::kNoReason);
@@ -111,7 +113,7 @@ class FeedWriter {
   }
   void discard_records(std::size_t size);
 
-  [[nodiscard]] bool is_empty() const { return !has_session() && !has_added_instruments_; }
+  [[nodiscard]] bool is_empty() const { return !has_session() && !is_directory_changed_; }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
   /// Returns to the genesis. An image must follow if it is recording.
@@ -125,7 +127,8 @@ class FeedWriter {
     itch::Reason reason = itch::kNoReason;
     itch::TradingState state = itch::TradingState::kHalted;
     Flag is_listed = false;
-    std::array<std::uint8_t, 2> padding{};
+    Flag is_leaving = false;  // The next session omits it.
+    std::uint8_t padding = 0;
   };
 
   struct ReplacedOrder {
@@ -187,7 +190,7 @@ class FeedWriter {
   itch::Timestamp timestamp_{};
   std::vector<Listing> directory_;              // Indexed by InstrumentId.
   std::vector<itch::SystemCode> system_codes_;  // Of this session.
-  Flag has_added_instruments_ = false;
+  Flag is_directory_changed_ = false;
 
   ReplacedOrder replaced_;
   bool is_recording_ = false;

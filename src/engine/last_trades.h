@@ -30,6 +30,12 @@ class LastTrades {
     trades_[index] = {price, day_number_};
   }
 
+  /// For an instrument that another engine has had until the end of the day.
+  void adopt_price(InstrumentId instrument_id, Price price) {
+    trades_.resize(std::max<std::size_t>(trades_.size(), to_underlying(instrument_id) + 1));
+    trades_[to_underlying(instrument_id)] = {.price = price};
+  }
+
   [[nodiscard]] Trade get_trade(InstrumentId instrument_id) const {
     const std::size_t index = to_underlying(instrument_id);
     return index < trades_.size() ? trades_[index] : Trade{};

@@ -18,7 +18,8 @@ struct InstrumentRules {
   Price upper_band{};
   Flag is_halted = false;
   Flag is_conditional = false;  // Its status or rules concern even a plain order. See StatusTable.
-  std::array<std::uint8_t, 2> padding{};
+  Flag is_moved_here = false;   // This engine has it, whatever the genesis says.
+  std::uint8_t padding = 0;
 
   [[nodiscard]] PriceRange get_band() const { return {lower_band, upper_band}; }
 };
@@ -36,7 +37,13 @@ class MarketTable {
   void set_instrument(InstrumentId instrument_id, const InstrumentRules& rules) {
     const std::size_t index = to_underlying(instrument_id);
     instruments_.resize(std::max(instruments_.size(), index + 1));
+    const bool was_moved_here = instruments_[index].is_moved_here;
     instruments_[index] = rules;
+    instruments_[index].is_moved_here = was_moved_here || rules.is_moved_here;
+  }
+
+  void remove_instrument(InstrumentId instrument_id) {
+    instruments_.at(to_underlying(instrument_id)) = {};
   }
 
   void set_conditional(InstrumentId instrument_id, bool is_conditional) {

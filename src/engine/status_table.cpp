@@ -25,7 +25,8 @@ std::vector<InstrumentId> StatusTable::list_instruments(const TradingScope& scop
        ++index) {
     const bool is_foreign =
         index < genesis_.instruments.size() && genesis_.instruments[index].engine_id != engine_id_;
-    if (!is_foreign && market_.get_instruments()[index].tick_size != Price{}) {
+    const InstrumentRules& rules = market_.get_instruments()[index];
+    if ((!is_foreign || rules.is_moved_here) && rules.tick_size != Price{}) {
       instrument_ids.push_back(static_cast<InstrumentId>(index));
     }
   }
@@ -41,6 +42,12 @@ void StatusTable::set_status(InstrumentStatus status) {
 }
 
 void StatusTable::restore_status(const InstrumentStatus& status) { store_status(status); }
+
+void StatusTable::remove_instrument(InstrumentId instrument_id) {
+  if (to_underlying(instrument_id) < entries_.size()) {
+    entries_[to_underlying(instrument_id)] = {.status = {instrument_id}};
+  }
+}
 
 bool StatusTable::store_status(InstrumentStatus status) {
   const InstrumentId instrument_id = status.instrument_id;

@@ -36,6 +36,7 @@ class StatusTable {
   void refresh_status(InstrumentId instrument_id) { set_status(get_status(instrument_id)); }
   /// Unlike set_status, it tells the sequencer nothing. For the state of an earlier generation.
   void restore_status(const InstrumentStatus& status);
+  void remove_instrument(InstrumentId instrument_id);
   void publish_feed_state(InstrumentId instrument_id);
 
   // A refresh_status of each affected instrument must follow these two.

@@ -36,12 +36,11 @@ std::byte* copy_bytes(Bytes source, std::byte* destination) {
   return std::copy_n(source.data(), source.size(), destination);
 }
 
-std::array<std::pair<const char*, std::string>, 7> list_values(SharedSettings settings) {
+std::array<std::pair<const char*, std::string>, 6> list_values(SharedSettings settings) {
   constexpr std::array kFanoutNames{"multicast", "unicast", "partitioned", "unknown"};
   return {{{"the fingerprint of the genesis and password_key",
             fmt::format("{:08x}", settings.fingerprint)},
            {"mtu", std::to_string(settings.mtu)},
-           {"the engine count", std::to_string(settings.engine_count)},
            {"replication.durability", (settings.modes & 1) != 0 ? "fsync" : "replicated"},
            {"transport", (settings.modes & 2) != 0 ? "shm" : "udp"},
            {"stream.fanout", kFanoutNames[settings.modes >> 2 & 3]},
@@ -58,8 +57,8 @@ SharedSettings make_shared_settings(const Deployment& deployment, std::uint64_t 
   const std::size_t modes =
       to_underlying(config.replication.durability) | to_underlying(deployment.transport) << 1 |
       to_underlying(config.stream.fanout) << 2 | config.account_service_count << 4;
-  return {static_cast<std::uint32_t>(hash), static_cast<std::uint16_t>(config.mtu),
-          static_cast<std::uint8_t>(config.engine_count), static_cast<std::uint8_t>(modes)};
+  return {static_cast<std::uint32_t>(hash), static_cast<std::uint16_t>(config.mtu), 0,
+          static_cast<std::uint8_t>(modes)};
 }
 
 std::string describe_differences(SharedSettings peer, SharedSettings local) {

@@ -18,7 +18,7 @@ namespace kestrel {
 struct SharedSettings {
   std::uint32_t fingerprint = 0;  // Of the genesis and the password key.
   std::uint16_t mtu = 0;
-  std::uint8_t engine_count = 0;
+  std::uint8_t padding = 0;
   /// From the lowest bit: durability (1), transport (1), fanout (2), account service count (4).
   std::uint8_t modes = 0;
 

@@ -420,6 +420,12 @@ RequestStatus AdminProcessor::check_admission() const {
   if (is_market_open(event) && breaks_.has_pending_breaks()) {
     return kUnavailable;
   }
+  // A moved instrument keeps its status in the stream, which an unconfirmed command can change.
+  if (active_->batch[0].instrument_change == InstrumentChange::kSetEngine &&
+      state_.get_market().phase == MarketPhase::kClosed &&
+      !commands_.is_confirmed(state_.get_last_sequence())) {
+    return kUnavailable;
+  }
   return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);
 }
 

@@ -129,6 +129,8 @@ Instrument merge_instrument(Instrument existing, const Instrument& requested,
     existing.tick_size = requested.tick_size;
   } else if (change == InstrumentChange::kDelist) {
     existing.lower_band = existing.upper_band = existing.highest_upper_band = Price{};
+  } else if (change == InstrumentChange::kSetEngine) {
+    existing.engine_id = requested.engine_id;
   } else {
     existing.lower_band = requested.lower_band;
     existing.upper_band = requested.upper_band;
@@ -155,7 +157,7 @@ RequestStatus check_listing_change(const Instrument& instrument, const ExchangeS
 
 RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
                                   const ExchangeState& state) {
-  if (change > InstrumentChange::kDelist) {
+  if (change > InstrumentChange::kSetEngine) {
     return kInvalidArgument;
   }
   auto instrument = event.get_body<Instrument>();
@@ -168,6 +170,12 @@ RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
     instrument.highest_upper_band = instrument.upper_band;
   } else {
     instrument = merge_instrument(*existing, instrument, change);
+  }
+  // Only then is the book empty, with each of its trades in the stream and no timer.
+  if (change == InstrumentChange::kSetEngine &&
+      (state.get_market().phase != MarketPhase::kClosed ||
+       state.get_reference_data().get_trading_data().is_in_call(instrument.id))) {
+    return kWrongMarketPhase;
   }
   if (instrument.id == kNoInstrument) {
     return kCapacityExceeded;

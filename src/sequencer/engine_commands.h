@@ -22,6 +22,9 @@ class EngineCommands {
   /// `event` has no sequence, and repeats what the stream already has. It gets no confirmation.
   void repeat_event(const StreamEvent& event, EngineMask engines);
   /// The command of `control.sequence` must follow.
+  void send_handover(const InstrumentHandover& handover) {
+    channels_.send_message(make_engine_node(handover.instrument.engine_id), handover);
+  }
   void send_firm_control(const FirmControl& control, EngineMask engines);
   /// Does not reply, so that the caller can first publish what the confirmation completes.
   void on_command_applied(NodeId engine, Sequence sequence);

@@ -42,6 +42,12 @@ void ExchangeState::copy_subjects(const ExchangeState& source, const AdminReques
   copy_ledger(source, event.account_id);
   if (event.type == EventType::kCredentialChanged) {
     copy_login(source, event.get_body<Credential>().username);
+  } else if (event.type == EventType::kInstrumentChanged) {
+    const ReferenceData& data = source.reference_data_;
+    if (const Instrument* instrument = data.find_instrument(event.get_body<Instrument>().symbol)) {
+      apply_reference_event(make_event(EventType::kInstrumentStatus, kNoAccount,
+                                       data.get_trading_data().get_status(instrument->id)));
+    }
   } else if (event.type == EventType::kAccountBound) {
     copy_login(source, event.get_body<AccountBinding>().username);
     copy_ledger(source, event.get_body<AccountBinding>().account_id);

@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "sequencer/last_prices.h"
 #include "sequencer/ledger_store.h"
 #include "stream/event_ring.h"
 #include "stream/reference_data.h"
@@ -51,13 +52,16 @@ class ExchangeState {
   void publish_reports(EventSpan reports) { sink_(reports); }
 
   /// Adds the operator, accounts and login of `source` that `request` names, unless this state has
-  /// them.
+  /// them, and the status of its instrument.
   void copy_subjects(const ExchangeState& source, const AdminRequest& request);
 
   [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const {
     return ledgers_.find_ledger(account_id);
   }
   [[nodiscard]] const LedgerStore& get_ledgers() const { return ledgers_; }
+  /// They have a checkpoint section of their own.
+  [[nodiscard]] LastPrices& get_last_prices() { return last_prices_; }
+  [[nodiscard]] const LastPrices& get_last_prices() const { return last_prices_; }
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
   [[nodiscard]] const RiskSettings& get_risk_settings() const {
     return reference_data_.get_risk_settings();
@@ -92,6 +96,7 @@ class ExchangeState {
   EventSink sink_;
   Sequence last_sequence_;
   LedgerStore ledgers_;
+  LastPrices last_prices_;
   ReferenceData reference_data_;
   /// The newest event of each key. With the genesis, they are the checkpoint of `reference_data_`.
   SnapshotVector<StreamEvent> reference_events_;

@@ -91,6 +91,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.save_state(checkpoint);
   save_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
+  save_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
@@ -100,6 +101,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.load_state(checkpoint);
   load_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
+  load_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
 }
 
 void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& transport) const {
@@ -189,13 +191,13 @@ std::size_t Sequencer::apply_trades(Bytes messages) {
   std::size_t offset = 0;
   do {
     while (end < std::min(offset + kPrefetchDistance, messages.size()) &&
-           load_unaligned<MessageType>(&messages[end]) == MessageType::kTrade) {
-      const auto trade = load_unaligned<Trade>(&messages[end]);
+           get_message_type(messages.subspan(end)) == MessageType::kTrade) {
+      const auto trade = load_value<Trade>(messages.subspan(end));
       state_.get_ledgers().prefetch_account(trade.maker.account_id);
       state_.get_ledgers().prefetch_account(trade.taker.account_id);
       end += sizeof(Trade);
     }
-    on_trade(load_unaligned<Trade>(&messages[offset]));
+    on_trade(load_value<Trade>(messages.subspan(offset)));
     offset += sizeof(Trade);
   } while (offset < end);
   publish_reports();
@@ -203,6 +205,9 @@ std::size_t Sequencer::apply_trades(Bytes messages) {
 }
 
 [[gnu::always_inline]] inline void Sequencer::on_trade(const Trade& trade) {
+  if (rule_version_ >= RuleVersion::kRelease040) [[likely]] {
+    state_.get_last_prices().set_price(trade.instrument_id, trade.price);
+  }
   add_report(trade, trade.maker, trade.maker_side, /*is_maker=*/true);
   add_report(trade, trade.taker, trade.taker_side, /*is_maker=*/false);
   if (unpublished_count_ == reports_.size()) {

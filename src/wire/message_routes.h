@@ -41,7 +41,7 @@ using GatewayToEngine =
                 MassCancelRequest, FenceRequest, RateLimitUpdate, DayRequest, CredentialRequest,
                 OrderIdRequest, ExtendedEnterRequest, ExtendedReplaceRequest,
                 SupersededEnterRequest, OrderLabel>;
-using SequencerToEngine = MessageList<EngineCommand, FirmControl>;
+using SequencerToEngine = MessageList<EngineCommand, FirmControl, InstrumentHandover>;
 
 using EngineToSequencer =
     MessageList<Trade, CommandApplied, StatusReport, UsageReport, BreakReport>;

@@ -80,6 +80,7 @@ enum class MessageType : std::uint8_t {
   kBreakReport = 96,      // Engine to sequencer.
   kBrokenExecution = 97,  // Engine to gateway.
   kOrderLabel = 102,      // Gateway to engine.
+  kInstrumentHandover = 104,  // Sequencer to engine.
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

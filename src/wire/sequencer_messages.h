@@ -83,6 +83,16 @@ struct UsageReport {
   }
 };
 
+/// Precedes the kInstrumentChanged that moves an instrument to this engine, while the market is
+/// closed. It has what the previous engine knew, apart from the instrument's TradingRules.
+struct InstrumentHandover {
+  MessageType type = MessageType::kInstrumentHandover;
+  std::array<std::uint8_t, 7> padding{};
+  Instrument instrument;
+  Price last_price{};  // 0 for none.
+  InstrumentStatus status;
+};
+
 /// Applies the kFirmChanged of `sequence`, which blocks a firm, as a control to some of its
 /// accounts. All of them precede the event's EngineCommand, so no engine stores memberships.
 struct FirmControl {
@@ -161,7 +171,7 @@ struct WithdrawalDecision {
 };
 
 /// Which part of an existing instrument a kInstrumentChanged request replaces.
-enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands, kSetTickSize, kDelist };
+enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands, kSetTickSize, kDelist, kSetEngine };
 
 /// The fields of AccountLimits or of a Credential that a request leaves at their current values.
 struct KeptFields {

@@ -153,7 +153,7 @@ void run_genesis(Bytes input) {
   }
   write_file(path, contents);
   if (const auto genesis = load_genesis(path, kMaxEngineCount)) {
-    std::ignore = compute_fingerprint(*genesis, 1);
+    std::ignore = compute_fingerprint(*genesis);
   }
 }
 

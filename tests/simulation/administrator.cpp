@@ -65,6 +65,9 @@ bool Administrator::remove_restrictions() {
   if (scenario_.has_auctions && truth_.market_phase == MarketPhase::kClosed) {
     change_tick_size();
   }
+  if (truth_.market_phase == MarketPhase::kClosed) {
+    move_instrument();  // It races with the next open.
+  }
   const std::vector<AdminRequest> requests = list_lifting_requests();
   for (const AdminRequest& request : requests) {
     client_.submit_delayed_request(request, random_.draw_value<Duration>({0ms, 0ms, 20ms}));
@@ -231,6 +234,12 @@ void Administrator::add_instrument() {
   const std::size_t index = scenario_.genesis.instruments.size() + random_.draw_below(3);
   client_.submit_instrument(InstrumentChange::kAdd,
                             make_instrument(index, scenario_.config.engine_count));
+}
+
+void Administrator::move_instrument() {
+  Instrument instrument = random_.draw_element(truth_.instruments);
+  instrument.engine_id = static_cast<EngineId>(random_.draw_below(scenario_.config.engine_count));
+  client_.submit_instrument(InstrumentChange::kSetEngine, instrument);
 }
 
 std::optional<Login> Administrator::make_new_login() {

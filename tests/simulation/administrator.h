@@ -40,6 +40,7 @@ class Administrator {
   void change_bands();
   void change_tick_size();
   void add_instrument();
+  void move_instrument();
   void add_account();
   void import_account();
   void disable_login();

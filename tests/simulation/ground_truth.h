@@ -183,6 +183,7 @@ struct GroundTruth {
   const Sequence base_sequence;
   std::map<AccountId, TrueAccount> accounts;
   std::vector<Instrument> instruments;
+  std::map<InstrumentId, std::int64_t> last_prices;  // At any engine.
   std::map<InstrumentId, InstrumentLimits> instrument_limits;
   std::vector<Firm> firms;
   std::map<Username, Credential> credentials;

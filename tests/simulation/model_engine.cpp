@@ -67,6 +67,8 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return;
     case MessageType::kEngineCommand:
       return on_command(load_value<EngineCommand>(message).event);
+    case MessageType::kInstrumentHandover:
+      return on_handover(load_value<InstrumentHandover>(message).instrument);
     case MessageType::kFirmControl:
       return on_firm_control(load_value<FirmControl>(message));
     default:
@@ -403,6 +405,12 @@ void ModelEngine::on_firm_control(const FirmControl& control) {
       order_count - resting_orders_.size();
 }
 
+/// The last price comes from the model, so that a wrong one in the message shows.
+void ModelEngine::on_handover(const Instrument& instrument) {
+  instruments_[instrument.id] = instrument;
+  phases_.adopt_instrument(instrument.id, truth_.last_prices[instrument.id]);
+}
+
 void ModelEngine::set_instrument(const Instrument& instrument) {
   const Instrument previous = std::exchange(instruments_[instrument.id], instrument);
   const bool is_changed =
@@ -502,6 +510,10 @@ void ModelEngine::execute_match(TrueOrder& maker, TrueOrder& taker, Quantity qua
   ++last_match_number_;
   execute_order(maker, quantity, price);
   execute_order(taker, quantity, price);
+  truth_.environment.checks.require(instrument.engine_id == engine_id_, Check::kProtocol,
+                                    "engine {} trades instrument {} of engine {}", engine_id_,
+                                    instrument.id, instrument.engine_id);
+  truth_.last_prices[instrument.id] = price;
   phases_.record_trade(instrument.id, price);
 }
 

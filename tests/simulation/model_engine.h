@@ -54,6 +54,7 @@ class ModelEngine {
   void on_request(const MassCancelRequest& request);
   void on_command(const StreamEvent& event);
   void on_firm_control(const FirmControl& control);
+  void on_handover(const Instrument& instrument);
   void set_instrument(const Instrument& instrument);
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
   void raise_fence(AccountId account_id, const Fence& fence);

@@ -22,6 +22,9 @@ class ModelPhases {
 
   void apply_action(const TradingAction& action);
   void change_rules(const TradingRulesChange& change) { rules_.apply_change(change); }
+  void adopt_instrument(InstrumentId instrument_id, std::int64_t last_price) {
+    states_[instrument_id] = {.last_price = last_price};
+  }
   void set_market_open(bool is_open);
   /// Follows each command.
   void update_instruments();

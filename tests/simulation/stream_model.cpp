@@ -97,6 +97,10 @@ void StreamModel::on_reference_event(const StreamEvent& event) {
   if (event.type == EventType::kInstrumentChanged) {
     const auto instrument = event.get_body<Instrument>();
     const std::size_t index = to_underlying(instrument.id);
+    if (index < truth_.instruments.size() &&
+        truth_.instruments[index].engine_id != instrument.engine_id) {
+      ++truth_.environment.coverage["sim_moved_instruments"];
+    }
     truth_.instruments.resize(std::max(truth_.instruments.size(), index + 1));
     truth_.instruments[index] = instrument;
   } else if (event.type == EventType::kCredentialChanged) {

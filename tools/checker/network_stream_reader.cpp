@@ -122,8 +122,7 @@ class NetworkStreamReader final : public StreamReader {
 Result<std::unique_ptr<StreamReader>> open_network_stream_reader(const Deployment& deployment,
                                                                  const Genesis& genesis,
                                                                  AccountFilter accounts) {
-  auto endpoint =
-      ToolEndpoint::open(deployment, compute_fingerprint(genesis, deployment.cluster.engine_count));
+  auto endpoint = ToolEndpoint::open(deployment, compute_fingerprint(genesis));
   KESTREL_RETURN_IF_ERROR(endpoint);
   return std::make_unique<NetworkStreamReader>(deployment.cluster, genesis, std::move(*endpoint),
                                                accounts);

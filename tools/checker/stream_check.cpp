@@ -23,10 +23,13 @@ void StreamCheck::on_event(const StreamEvent& event, CheckResult& result) {
   if (event.type == EventType::kTradeReport && has_whole_stream_) {
     check_match(event, result);
     phases_.check_report(event, result);
+    placements_.check_report(event, result);
   } else if (event.type == EventType::kTradeBroken && has_whole_stream_) {
     check_match(event, result);
   } else if (event.type == EventType::kInstrumentStatus) {
     phases_.on_status(event, result);
+  } else {
+    placements_.on_reference_event(event, result);
   }
 }
 
@@ -34,6 +37,7 @@ void StreamCheck::skip_through(Sequence sequence) {
   sequence_ = sequence;
   has_whole_stream_ = false;
   phases_ = {};
+  placements_ = {};
 }
 
 void StreamCheck::finish_checks(bool may_continue, CheckResult& result) {

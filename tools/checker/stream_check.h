@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "checker/phase_check.h"
+#include "checker/placement_check.h"
 
 namespace kestrel::history {
 
@@ -39,6 +40,7 @@ class StreamCheck {
   Sequence split_match_sequence_;  // The counterpart of this report may precede the history.
   bool has_whole_stream_ = true;
   PhaseCheck phases_;
+  PlacementCheck placements_;
   std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
 };
 

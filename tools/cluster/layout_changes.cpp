@@ -28,9 +28,7 @@ void assign_unused_paths(NodeConfig& node) {
   }
 }
 
-}  // namespace
-
-Result<> add_node(Deployment& deployment, Role role, const std::string& host_entry) {
+Result<> append_node(Deployment& deployment, NodeId node_id, const std::string& host_entry) {
   constexpr std::uint16_t kPortCount = 3;
   const auto host = find_or_add_host(deployment, host_entry);
   KESTREL_RETURN_IF_ERROR(host);
@@ -41,12 +39,35 @@ Result<> add_node(Deployment& deployment, Role role, const std::string& host_ent
   if (port > UINT16_MAX - kPortCount) {
     return make_error("the node needs {} ports above {}", kPortCount, port);
   }
-  NodeConfig node{{role, 0, static_cast<std::uint16_t>(deployment.count_nodes(role))}, *host};
-  node.client_port = role == Role::kGateway ? ++port : 0;
+  NodeConfig node{node_id, *host};
+  node.client_port = node_id.role == Role::kGateway ? ++port : 0;
   node.udp_port = ++port;
   node.http_port = ++port;
   node.tls_port = role == Role::kAdmin && !deployment.tls_key_path.empty() ? ++port : 0;
   deployment.nodes.push_back(node);
+  return {};
+}
+
+}  // namespace
+
+Result<> add_node(Deployment& deployment, Role role, const std::string& host_entry) {
+  return append_node(
+      deployment, {role, 0, static_cast<std::uint16_t>(deployment.count_nodes(role))}, host_entry);
+}
+
+Result<> add_engine(Deployment& deployment, std::span<const std::string> host_entries) {
+  const std::size_t index = deployment.count_nodes(Role::kEngine) / kReplicaCount;
+  if (index == kMaxEngineCount) {
+    return make_error("the limit is {} engines", kMaxEngineCount);
+  }
+  for (std::uint8_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+    const std::string host =
+        replica_index < host_entries.size()
+            ? host_entries[replica_index]
+            : deployment.nodes[deployment.nodes.size() - host_entries.size()].host;
+    KESTREL_RETURN_IF_ERROR(append_node(
+        deployment, make_engine_node(static_cast<EngineId>(index), replica_index), host));
+  }
   return {};
 }
 

@@ -11,6 +11,9 @@ namespace kestrel {
 
 /// Adds the next gateway or admin node, with ports above those in use.
 [[nodiscard]] Result<> add_node(Deployment& deployment, Role role, const std::string& host_entry);
+/// Adds an engine, whose replicas take the hosts of `host_entries` in turn.
+[[nodiscard]] Result<> add_engine(Deployment& deployment,
+                                  std::span<const std::string> host_entries);
 
 /// Assigns the node `name`, or every node of the host `name`, to another host.
 [[nodiscard]] Result<> move_nodes(Deployment& deployment, const std::string& name,

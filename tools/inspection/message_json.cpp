@@ -161,6 +161,12 @@ Json describe_fields(const UsageReport& report) {
           {"reserved", format_money(report.get_open_amount())}};
 }
 
+Json describe_fields(const InstrumentHandover& handover) {
+  return {{"type", "instrument_handover"},
+          {"instrument_id", handover.instrument.id},
+          {"last_price", format_price(handover.last_price)}};
+}
+
 Json describe_fields(const FirmControl& control) {
   const auto account_ids = control.get_account_ids();
   return {{"type", "firm_control"},

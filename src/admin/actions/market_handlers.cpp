@@ -1,5 +1,8 @@
 #include <xxhash.h>
 
+#include <set>
+#include <sstream>
+
 #include "admin/actions/import_file.h"
 #include "admin/api/handlers.h"
 #include "config/reference_csv.h"
@@ -76,6 +79,19 @@ ApiError explain_phase_refusal(Call& call, const ApiError& error, MarketPhase ph
     });
   }
   return cause.empty() ? error : ApiError{error.kind, cause};
+}
+
+/// A symbol can contain an equals sign.
+ApiResult<Instrument> parse_move(std::string_view text) {
+  const std::size_t separator = std::min(text.rfind('='), text.size());
+  const auto symbol = parse_symbol(text.substr(0, separator));
+  const auto index = parse_unsigned(text.substr(std::min(separator + 1, text.size())));
+  if (!symbol || !index || *index >= kMaxEngineCount) {
+    return make_api_error(kInvalidArgument,
+                          "moves: \"{}\" is not SYMBOL=ENGINE, with an engine below {}", text,
+                          kMaxEngineCount);
+  }
+  return Instrument{.symbol = *symbol, .engine_id = static_cast<EngineId>(*index)};
 }
 
 /// Without `day_number`, the request applies to whichever day is current.
@@ -157,6 +173,31 @@ ApiResult<Json> set_tick_size(Call& call) {
 
 ApiResult<Json> delist_instrument(Call& call) {
   return submit_change(call, InstrumentChange::kDelist, {});
+}
+
+ApiResult<Json> move_instruments(Call& call) {
+  std::vector<AdminRequest> batch;
+  std::set<Symbol> symbols;
+  std::istringstream moves{call.get_value<std::string>("moves")};
+  for (std::string move; moves >> move;) {
+    const auto instrument = parse_move(move);
+    KESTREL_RETURN_IF_ERROR(instrument);
+    if (!symbols.insert(instrument->symbol).second) {
+      return make_api_error(kInvalidArgument, "moves: {} occurs twice",
+                            trim_text(instrument->symbol));
+    }
+    batch.push_back(make_request(InstrumentChange::kSetEngine, *instrument));
+  }
+  if (batch.empty()) {
+    return make_api_error(kInvalidArgument, "moves: expected at least one SYMBOL=ENGINE");
+  }
+  return call.submit_batch(std::move(batch), [](std::size_t, const AdminRequest& request) {
+    const auto instrument = request.event.get_body<Instrument>();
+    return fmt::format(
+        "{}={} (a move needs an ended day, an instrument that is in no call, and an engine that "
+        "that day had)",
+        trim_text(instrument.symbol), instrument.engine_id);
+  });
 }
 
 ApiResult<Json> set_instrument_limits(Call& call) {

@@ -338,6 +338,18 @@ std::vector<Endpoint> make_instrument_endpoints() {
        {symbol,
         {"max_order_notional", Money{}, "Largest price times quantity of an order"},
         {"max_order_quantity", std::uint32_t{}, "Largest quantity of an order"}}},
+      {"propose-moves",
+       "Propose moves that balance the engines by the newest day's trades",
+       kQuery,
+       kAdministerVenue,
+       propose_moves,
+       {{"engines", std::uint32_t{}, "Use only this many engines, from engine 0"}}},
+      {"move",
+       "Move all given instruments to other engines, or none, between two days",
+       kAction,
+       kAdministerVenue,
+       move_instruments,
+       {{"moves", std::string{}, "SYMBOL=ENGINE, separated by spaces", kRequired}}},
       {"list", "List instruments", kQuery, kViewMarket, list_instruments},
   };
 }

@@ -73,6 +73,8 @@ ApiResult<Json> resume_instrument(Call& call);
 ApiResult<Json> set_bands(Call& call);
 ApiResult<Json> set_tick_size(Call& call);
 ApiResult<Json> delist_instrument(Call& call);
+ApiResult<Json> move_instruments(Call& call);
+ApiResult<Json> propose_moves(Call& call);
 ApiResult<Json> set_instrument_limits(Call& call);
 ApiResult<Json> list_instruments(Call& call);
 ApiResult<Json> end_day(Call& call);

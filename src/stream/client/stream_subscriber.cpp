@@ -13,6 +13,8 @@ constexpr std::uint64_t kMaxLagMultiple = 5;
 StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& listener)
     : listener_{listener},
       gateway_id_{context.node_id.index},
+      engine_count_{
+          std::max<std::size_t>(context.config.engine_count, context.genesis.engine_count)},
       max_stalled_lag_{get_max_stalled_lag(context.config.stream)},
       receiver_{context,
                 [this](EventSpan events, Sequence last) { dispatch_events(events, last); }},
@@ -88,6 +90,11 @@ bool StreamSubscriber::is_idle() const {
 void StreamSubscriber::apply_reference_event(const StreamEvent& event) {
   reference_data_.apply_event(event);
   trading_day_.apply_event(event);
+  // P1: a login that omitted an engine would miss the reservations there.
+  KESTREL_ASSERT(reference_data_.get_market_state().engine_count <= engine_count_,
+                 "the market has {} engines, but this gateway started with {}; restart it with the "
+                 "current config",
+                 reference_data_.get_market_state().engine_count, engine_count_);
 }
 
 void StreamSubscriber::dispatch_events(EventSpan events, Sequence last) {

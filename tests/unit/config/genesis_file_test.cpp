@@ -65,7 +65,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
                          testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1}, true));
   EXPECT_EQ(loaded.logins.at(0).credential, genesis_.logins[0].credential);
   EXPECT_EQ(loaded.logins.at(0).account_ids, genesis_.logins[0].account_ids);
-  EXPECT_EQ(compute_fingerprint(loaded, 2), compute_fingerprint(genesis_, 2));
+  EXPECT_EQ(compute_fingerprint(loaded), compute_fingerprint(genesis_));
 }
 
 TEST_F(GenesisFileTest, PreservesReferenceEvents) {
@@ -114,7 +114,7 @@ TEST_F(GenesisFileTest, UpgradeOfVersion3KeepsTheIdAndFixesTheEngineCount) {
   const Genesis upgraded = load_genesis(deployment.genesis_path, 6).value();
   EXPECT_EQ(upgraded.id, stored.id);
   EXPECT_EQ(upgraded.engine_count, 5);
-  EXPECT_EQ(compute_fingerprint(upgraded, 5), compute_fingerprint(stored, 5));
+  EXPECT_EQ(compute_fingerprint(upgraded), compute_fingerprint(stored));
 }
 
 TEST_F(GenesisFileTest, DetectsEveryChangedByteAndTruncation) {
@@ -128,14 +128,16 @@ TEST_F(GenesisFileTest, DetectsEveryChangedByteAndTruncation) {
 }
 
 TEST_F(GenesisFileTest, FingerprintCoversEngineCountGenerationAndInstrumentMap) {
-  const std::uint64_t fingerprint = compute_fingerprint(genesis_, 2);
-  EXPECT_NE(compute_fingerprint(genesis_, 3), fingerprint);
+  const std::uint64_t fingerprint = compute_fingerprint(genesis_);
+  Genesis larger = genesis_;
+  ++larger.engine_count;
+  EXPECT_NE(compute_fingerprint(larger), fingerprint);
   Genesis changed = genesis_;
   changed.generation = 4;
-  EXPECT_NE(compute_fingerprint(changed, 2), fingerprint);
+  EXPECT_NE(compute_fingerprint(changed), fingerprint);
   changed = genesis_;
   changed.instruments[0].engine_id = EngineId{1};
-  EXPECT_NE(compute_fingerprint(changed, 2), fingerprint);
+  EXPECT_NE(compute_fingerprint(changed), fingerprint);
 }
 
 }  // namespace

@@ -128,8 +128,6 @@ TEST_F(PacketCodecTest, NamesBothFingerprints) {
 TEST(SharedSettingsTest, NamesOnlyWhatDiffers) {
   const std::pair<void (*)(Deployment&), const char*> test_cases[] = {
       {[](Deployment& peer) { peer.cluster.mtu = 9000; }, "mtu is 9000 there and 32768 here"},
-      {[](Deployment& peer) { peer.cluster.engine_count = 64; },
-       "the engine count is 64 there and 2 here"},
       {[](Deployment& peer) { peer.cluster.account_service_count = 3; },
        "the account service count is 3 there and 2 here"},
       {[](Deployment& peer) { peer.cluster.replication.durability = Durability::kFsync; },

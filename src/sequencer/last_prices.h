@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "core/money.h"
+#include "core/serialization.h"
+
+namespace kestrel {
+
+/// The price of each instrument's newest trade, for an engine that takes the instrument over.
+class LastPrices {
+ public:
+  void set_price(InstrumentId instrument_id, Price price) {
+    const std::size_t index = to_underlying(instrument_id);
+    if (index >= prices_.size()) [[unlikely]] {
+      prices_.resize(index + 1);
+    }
+    prices_[index] = price;
+  }
+  /// Returns 0 for none.
+  [[nodiscard]] Price get_price(InstrumentId instrument_id) const {
+    const std::size_t index = to_underlying(instrument_id);
+    return index < prices_.size() ? prices_[index] : Price{};
+  }
+
+  [[nodiscard]] bool is_empty() const { return prices_.empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, prices_); }
+  void load_state(Bytes& checkpoint) { load_field(checkpoint, prices_); }
+
+ private:
+  std::vector<Price> prices_;  // Indexed by InstrumentId.
+};
+
+}  // namespace kestrel
