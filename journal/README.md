@@ -83,6 +83,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The trade journal as files of fixed ranges](journal-files.md)
 - [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
 - [A trade report in 83 ns](sequencer-scale.md)
+- [The sequencer at 30M orders/s](sequencer-headroom.md)
+- [Moving instruments and adding engines](placement.md)
 - [Partitioning the sequencer](partitioning.md)
 - [Bounded steps in the sequencer](sequencer-steps.md)
 - [Catch-up and logins must not delay other accounts](replay-isolation.md)

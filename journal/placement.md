@@ -1,0 +1,33 @@
+# Moving instruments and adding engines
+
+## Problem
+
+Placement was round-robin and permanent, although the busiest instrument has a tenth of the orders. Adding an engine stopped the cluster,
+because the engine count was a shared setting.
+
+## Moves
+
+| Option | Result |
+|---|---|
+| Move a live book | Its reservations are in the old engine's counters, so both engines and every gateway would need one cut. Not built |
+| Schedule moves, which `day start` applies | Needs a stored schedule and an event type, and the start could fail for a move. Not built |
+| Move only while the market is closed | Chosen. The book is empty, its trades are in the stream, and the open refuses every earlier stamp |
+
+A move is a `kInstrumentChanged`, so a batch is atomic and gateways need no change. What the old engine knew goes to the new one from the
+sequencer: the rules and the status are in the stream, and the sequencer now keeps each last price. A message from the old engine would
+have raced with the open. The stream's status is exact only if no command is unconfirmed and no call has a timer, so a move waits for
+the first and refuses the second.
+
+The proposal samples 512 windows of the day's journal. Counters in the engines would measure orders, which is the better load, but cost
+replicated state on the order path; the feed's are lost at a restart. It moves one instrument at a time from a busy engine to the least
+busy, while that gains 0.2% of the mean, so a balanced exchange gets no moves.
+
+## Engines
+
+The count was shared so that no gateway could miss an engine's reservations at a login. The market open already logs the count, so now a
+gateway stops if the stream has more engines than it has, and nodes can restart one at a time. An engine joins at an open and a move needs a
+closed market, so existing instruments reach it a day later.
+
+**Retiring is not done.** An engine can be emptied, but exposure is the sum of all engines' `net_reserved` less the ledger's `consumed`, and
+execution cursors are aligned with all engines' counts. Removing one needs those counters moved to another engine at one cut, for every
+account.
