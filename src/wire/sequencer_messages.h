@@ -171,7 +171,14 @@ struct WithdrawalDecision {
 };
 
 /// Which part of an existing instrument a kInstrumentChanged request replaces.
-enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands, kSetTickSize, kDelist, kSetEngine };
+enum class InstrumentChange : std::uint8_t {
+  kAdd,
+  kSetHalted,
+  kSetBands,
+  kSetTickSize,
+  kDelist,
+  kSetEngine
+};
 
 /// The fields of AccountLimits or of a Credential that a request leaves at their current values.
 struct KeptFields {

@@ -121,7 +121,7 @@ def test_trimmed_history_is_refused_instead_of_omitted(start_exchange):
     def trade_and_export():
         desk.end_day()
         desk.start_day()
-        open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(50_000)
+        open_session(cluster, LARGE_ACCOUNT_IDS[0]).fill_sequencer_log(50_000)
         return cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export?through=9")[0]
 
     wait_for_value(trade_and_export, 410)

@@ -17,7 +17,7 @@ DEPOSIT = "account deposit 1 100 --request-id deposit-1"  # The amount equals PR
 
 def trade_and_wait(cluster, report_count, total_count):
     session = open_session(cluster)
-    session.generate_trade_reports(report_count)
+    session.fill_sequencer_log(report_count)
     session.wait_for_exposure(filled=total_count * PRICE)
 
 

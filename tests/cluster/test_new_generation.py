@@ -43,7 +43,7 @@ def test_blocked_cluster_continues_with_its_balances_and_no_orders(start_exchang
     cluster = start_exchange(*SMALL_JOURNALS)
     session = open_session(cluster)
     for generation in (1, 2):
-        session.generate_trade_reports(3000)
+        session.fill_sequencer_log(3000)
         session.enter_order(1000)
         session.wait_for_exposure(reserved=1000 * PRICE, filled=generation * 3000 * PRICE)
         lose_power(cluster)

@@ -124,7 +124,7 @@ def test_journal_warns_once_its_start_is_trimmed(start_exchange):
     session = open_session(cluster, 6)
 
     def trade_until_trimmed():
-        session.generate_trade_reports(4000)
+        session.fill_sequencer_log(4000)
         summary = json.loads(run_kestrel("journal", "summary", directory, "--json").stdout)
         return summary["journals"][0]["first"] > 1
 

@@ -248,7 +248,7 @@ def test_voided_executions_include_those_that_only_an_older_log_has(start_exchan
     while any((cluster.nodes[copy.name].data_directory / path.name).exists()
               for copy in copies for path in copy.glob("log-*")):
         deadline.check()
-        session.generate_trade_reports(2000)
+        session.fill_sequencer_log(2000)
         match_count += 1000
     cluster.run_command("down")
     rows = list_voided_executions(cluster, tmp_path / "backup/sequencer", *copies)

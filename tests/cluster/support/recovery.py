@@ -12,7 +12,7 @@ SMALL_JOURNALS = ["replication.segment_bytes=131072", "replication.checkpoint_in
 def trade_and_wait(cluster, report_count, account_id=1):
     """Make the account's first `report_count` trade reports, and wait until they are sequenced."""
     session = open_session(cluster, account_id)
-    session.generate_trade_reports(report_count)
+    session.fill_sequencer_log(report_count)
     session.wait_for_exposure(filled=report_count * PRICE)
 
 

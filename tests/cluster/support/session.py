@@ -108,15 +108,19 @@ class RawSession:
     def expect_order_reject(self, reason, quantity=1, **fields):
         self.expect_report(Rejected, order_id=self.send_order(quantity, **fields), reason=reason)
 
-    def generate_trade_reports(self, report_count, symbol=SYMBOLS[0]):
+    def generate_trade_reports(self, report_count, symbol=SYMBOLS[0], batch_size=1000):
         """Self-trade an even `report_count` of reports, each of which adds PRICE to `filled`."""
-        for first_index in range(0, report_count // 2, 1000):
-            match_count = min(1000, report_count // 2 - first_index)
+        for first_index in range(0, report_count // 2, batch_size):
+            match_count = min(batch_size, report_count // 2 - first_index)
             self.send_requests(*(self.make_order(1, "B", symbol) for _ in range(match_count)),
                                self.make_order(match_count, "S", symbol))
             report_types = collections.Counter(
                 self.expect_packet(soup.SEQUENCED_DATA)[:1] for _ in range(3 * match_count + 1))
             assert report_types == {Accepted.TYPE: match_count + 1, Executed.TYPE: 2 * match_count}
+
+    def fill_sequencer_log(self, report_count):
+        """As generate_trade_reports, in batches too small to pack: 28 bytes of log a report."""
+        self.generate_trade_reports(report_count, batch_size=7)
 
     def query_balance(self, account_index=0):
         self.send_requests(AccountQuery(is_balance_query=True, account_index=account_index))
