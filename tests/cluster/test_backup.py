@@ -10,6 +10,7 @@ from support.hosts import Hosts
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, FULL_QUANTITY, PRICE, open_session
 from support.trader import BackgroundLoad
+from support.waiting import wait_until
 
 SMALL_JOURNALS = ["replication.segment_bytes=131072", "replication.checkpoint_interval_bytes=32768"]
 DEPOSIT = "account deposit 1 100 --request-id deposit-1"  # The amount equals PRICE.
@@ -56,8 +57,12 @@ def test_backup_under_load_restores_everything_confirmed_before_it(start_exchang
 
 def test_backup_of_a_stopped_cluster_fails_on_a_corrupt_journal(start_exchange, tmp_path):
     cluster = start_exchange(*SMALL_JOURNALS)
+    first_segments = [min(node.data_directory.glob("log-*"))
+                      for node in cluster.get_nodes("sequencer")]
     trade_and_wait(cluster, 8000, 8000)
     RiskDesk(cluster).fetch_json(DEPOSIT)
+    # Otherwise the log could rebuild the corrupt events.
+    wait_until(lambda: not any(path.exists() for path in first_segments), "trimmed logs")
     cluster.run_command("down")
     assert "sequence 8002" in cluster.run_command("backup", tmp_path / "intact")
     for node in cluster.get_nodes("sequencer"):

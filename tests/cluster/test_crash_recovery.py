@@ -80,7 +80,7 @@ def test_every_nodes_newest_checkpoint_is_corrupt(start_exchange, transport):
 
     def trade_until_journals_are_trimmed():
         for symbol in SYMBOLS:
-            session.generate_trade_reports(200, symbol)
+            session.fill_sequencer_log(200, symbol)
         return all(node.fetch_metric("replication_checkpoints_total") >= 8 for node in replicas)
 
     with BackgroundLoad(cluster) as load:

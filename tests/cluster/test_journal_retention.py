@@ -25,7 +25,7 @@ FIRST_FILE_NAME = "trades.v2.n8192-00000000000000000001.segment"
 def generate_reports(cluster, count, account_id=LARGE_ACCOUNT_IDS[0]):
     desk = RiskDesk(cluster)
     after = desk.fetch_last_sequence()
-    open_session(cluster, account_id).generate_trade_reports(count)
+    open_session(cluster, account_id).fill_sequencer_log(count)
     wait_for_value(lambda: len(desk.export_trades("--after", after)), count)
 
 

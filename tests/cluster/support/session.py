@@ -118,9 +118,9 @@ class RawSession:
                 self.expect_packet(soup.SEQUENCED_DATA)[:1] for _ in range(3 * match_count + 1))
             assert report_types == {Accepted.TYPE: match_count + 1, Executed.TYPE: 2 * match_count}
 
-    def fill_sequencer_log(self, report_count):
+    def fill_sequencer_log(self, report_count, symbol=SYMBOLS[0]):
         """As generate_trade_reports, in batches too small to pack: 28 bytes of log a report."""
-        self.generate_trade_reports(report_count, batch_size=7)
+        self.generate_trade_reports(report_count, symbol, batch_size=7)
 
     def query_balance(self, account_index=0):
         self.send_requests(AccountQuery(is_balance_query=True, account_index=account_index))
