@@ -20,7 +20,8 @@ the first and refuses the second.
 
 The proposal samples 512 windows of the day's journal. Counters in the engines would measure orders, which is the better load, but cost
 replicated state on the order path; the feed's are lost at a restart. It moves one instrument at a time from a busy engine to the least
-busy, while that gains 0.2% of the mean, so a balanced exchange gets no moves.
+busy, while they differ by 5% of the mean. A threshold on each move's gain failed: it left a quarter more load,
+in small instruments, beside a large one.
 
 ## Engines
 

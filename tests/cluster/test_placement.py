@@ -87,5 +87,5 @@ def test_gateway_without_an_added_engine_stops_at_the_open(start_exchange):
     desk = RiskDesk(cluster)
     desk.end_day()
     desk.run_command(desk.format_day_command("start"))
-    cluster.gateways[1].wait_for_log_message("the market has 3 engines")
+    wait_until(lambda: "the market has 3 engines" in cluster.gateways[1].log_path.read_text())
     open_session(cluster).enter_order(1)

@@ -7,8 +7,8 @@
 namespace kestrel::admin {
 namespace {
 
-/// A move must relieve its engine of this share of the mean load. Less is noise between days.
-constexpr double kMinRelief = 0.002;
+/// Engines that differ by less than this share of the mean load are balanced: days differ more.
+constexpr double kTolerance = 0.05;
 
 struct EngineLoad {
   std::uint64_t trade_count = 0;
@@ -24,9 +24,9 @@ struct EngineLoad {
   }
 };
 
-/// Moves the instrument that lowers the larger of the two loads most. Returns false unless that
-/// gains more than `min_relief`.
-bool move_best_instrument(EngineLoad& source, EngineLoad& target, double min_relief) {
+/// Moves the instrument that lowers the larger of the two loads most. Returns false if there is
+/// none, or the loads differ by at most `max_gap`.
+bool move_best_instrument(EngineLoad& source, EngineLoad& target, double max_gap) {
   const std::uint64_t gap = source.trade_count - target.trade_count;
   const auto compute_relief = [&](auto position) -> std::uint64_t {
     return position == source.instruments.end() || position->first >= gap
@@ -38,7 +38,7 @@ bool move_best_instrument(EngineLoad& source, EngineLoad& target, double min_rel
       compute_relief(std::prev(best)) > compute_relief(best)) {
     --best;
   }
-  if (static_cast<double>(compute_relief(best)) <= min_relief) {
+  if (static_cast<double>(gap) <= max_gap || compute_relief(best) == 0) {
     return false;
   }
   source.trade_count -= best->first;
@@ -64,15 +64,15 @@ std::vector<EngineId> propose_placement(std::span<const PlacedInstrument> instru
     std::min_element(engines.begin(), engines.end())->add_instrument(*position);
   }
   // The busiest engine may have only one instrument, so the next ones get their turn.
-  const double min_relief =
-      kMinRelief * static_cast<double>(total_count) / static_cast<double>(engine_count);
+  const double max_gap =
+      kTolerance * static_cast<double>(total_count) / static_cast<double>(engine_count);
   std::vector<EngineLoad*> ranking(engine_count);
   std::iota(ranking.begin(), ranking.end(), engines.data());
   do {
     std::ranges::stable_sort(ranking,
                              [](const auto* left, const auto* right) { return *right < *left; });
   } while (std::ranges::any_of(ranking, [&](EngineLoad* source) {
-    return move_best_instrument(*source, *ranking.back(), min_relief);
+    return move_best_instrument(*source, *ranking.back(), max_gap);
   }));
   std::vector<EngineId> engine_ids(instruments.size());
   for (std::size_t engine_index = 0; engine_index < engine_count; ++engine_index) {

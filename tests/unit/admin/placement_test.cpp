@@ -30,14 +30,14 @@ std::size_t apply_proposal(std::vector<PlacedInstrument>& instruments, std::size
 
 TEST(PlacementTest, BalancesAllButTheInstrumentsThatFillAnEngineAndThenProposesNothing) {
   std::vector<PlacedInstrument> instruments = make_instruments();
-  EXPECT_LT(apply_proposal(instruments, kEngineCount), instruments.size() / 20);
+  EXPECT_LT(apply_proposal(instruments, kEngineCount), instruments.size() / 5);
   std::vector<std::uint64_t> loads(kEngineCount);
   for (const auto& [engine_id, trade_count] : instruments) {
     loads.at(to_underlying(engine_id)) += trade_count;
   }
   std::ranges::sort(loads, std::greater{});
   EXPECT_LT(loads[0], instruments[0].trade_count * 102 / 100);
-  EXPECT_LT(loads[3], loads.back() * 102 / 100);
+  EXPECT_LT(loads[3], loads.back() * 106 / 100);
   EXPECT_EQ(apply_proposal(instruments, kEngineCount), 0);
 }
 
