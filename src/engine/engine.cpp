@@ -868,11 +868,12 @@ void Engine::change_instrument(const Instrument& instrument) {
 }
 
 void Engine::set_instrument(const Instrument& instrument, bool is_moved_here) {
-  market_.set_instrument(instrument.id, {.tick_size = instrument.is_delisted() ? Price{} : instrument.tick_size,
-                                         .lower_band = instrument.lower_band,
-                                         .upper_band = instrument.upper_band,
-                                         .is_halted = instrument.is_halted,
-                                         .is_moved_here = is_moved_here});
+  market_.set_instrument(instrument.id,
+                         {.tick_size = instrument.is_delisted() ? Price{} : instrument.tick_size,
+                          .lower_band = instrument.lower_band,
+                          .upper_band = instrument.upper_band,
+                          .is_halted = instrument.is_halted,
+                          .is_moved_here = is_moved_here});
   orders_.add_instrument(instrument.id, instrument.tick_size);
 }
 

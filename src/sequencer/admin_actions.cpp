@@ -28,9 +28,8 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
     return commit_trading_action(request, event);
   }
   const std::uint8_t engine_count = state_.get_market().engine_count;
-  EngineMask releasing_engines = 0;
   if (event.type == kInstrumentChanged) {
-    releasing_engines = hand_over_instrument(event.get_body<Instrument>());
+    hand_over_instrument(event.get_body<Instrument>());
   } else if (event.type == kAccountKilled) {
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   } else if (event.type == kBalanceSet || event.type == kExposureModeSet) {
@@ -45,7 +44,7 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
     state_.publish_event(make_setting_link<AccountAmount>(event));
   }
   const bool is_forwarded = event.type == kCredentialChanged ? is_login_change : !is_new_account;
-  publish_and_forward(request, event, is_forwarded ? select_engines(event) | releasing_engines : 0);
+  publish_and_forward(request, event, is_forwarded ? select_engines(event) : 0);
   if (event.type == kMarketChanged) {
     market_sequence_ = event.sequence;
     send_market_controls(select_engines(event) &
@@ -178,12 +177,12 @@ void AdminActions::commit_trading_action(CompletedRequest& request, StreamEvent 
   }
 }
 
-// Returns the instrument's previous engine, if it moves.
-EngineMask AdminActions::hand_over_instrument(const Instrument& instrument) {
+// Does nothing unless the instrument moves.
+void AdminActions::hand_over_instrument(const Instrument& instrument) {
   const ReferenceData& data = state_.get_reference_data();
   const Instrument* const previous = data.find_instrument(instrument.id);
   if (previous == nullptr || previous->engine_id == instrument.engine_id) {
-    return 0;
+    return;
   }
   const TradingData& trading_data = data.get_trading_data();
   const TradingRulesChange change{{instrument.symbol, instrument.id, instrument.engine_id},
@@ -192,8 +191,8 @@ EngineMask AdminActions::hand_over_instrument(const Instrument& instrument) {
   commands_.repeat_event(rules_event, select_engines(rules_event));
   commands_.send_handover({.instrument = instrument,
                            .last_price = state_.get_last_prices().get_price(instrument.id),
-                           .status = trading_data.get_status(instrument.id)});
-  return EngineMask{1} << to_underlying(previous->engine_id);
+                           .status = trading_data.get_status(instrument.id)},
+                          previous->engine_id);
 }
 
 // Without a sequence, the commands need no confirmation.

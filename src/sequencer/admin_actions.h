@@ -71,7 +71,7 @@ class AdminActions {
   void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
   void commit_trading_action(CompletedRequest& request, StreamEvent event);
   /// Gives newly added engines the market's halt and rules.
-  EngineMask hand_over_instrument(const Instrument& instrument);
+  void hand_over_instrument(const Instrument& instrument);
   void send_market_controls(EngineMask engines);
   void on_kill_published(const StreamEvent& event);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);

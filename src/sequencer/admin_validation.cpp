@@ -157,7 +157,7 @@ RequestStatus check_listing_change(const Instrument& instrument, const ExchangeS
 
 RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
                                   const ExchangeState& state) {
-  if (change > InstrumentChange::kSetBands && change != InstrumentChange::kSetEngine) {
+  if (change > InstrumentChange::kSetEngine) {
     return kInvalidArgument;
   }
   auto instrument = event.get_body<Instrument>();

@@ -22,7 +22,8 @@ class EngineCommands {
   /// `event` has no sequence, and repeats what the stream already has. It gets no confirmation.
   void repeat_event(const StreamEvent& event, EngineMask engines);
   /// The command of `control.sequence` must follow.
-  void send_handover(const InstrumentHandover& handover) {
+  void send_handover(const InstrumentHandover& handover, EngineId previous_engine_id) {
+    channels_.send_message(make_engine_node(previous_engine_id), handover);
     channels_.send_message(make_engine_node(handover.instrument.engine_id), handover);
   }
   void send_firm_control(const FirmControl& control, EngineMask engines);

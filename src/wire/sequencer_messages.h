@@ -83,8 +83,8 @@ struct UsageReport {
   }
 };
 
-/// Precedes the kInstrumentChanged that moves an instrument to this engine, while the market is
-/// closed. It has what the previous engine knew, apart from the instrument's TradingRules.
+/// Moves an instrument while the market is closed. Its previous engine drops it. Its new one takes
+/// this state, and then gets the kInstrumentChanged.
 struct InstrumentHandover {
   MessageType type = MessageType::kInstrumentHandover;
   std::array<std::uint8_t, 7> padding{};

@@ -39,7 +39,7 @@ Json describe_proposal(std::span<const Instrument> instruments,
   for (std::size_t index = 0; index < instruments.size(); ++index) {
     trade_counts[to_underlying(loads[index].engine_id)][0] += loads[index].trade_count;
     trade_counts[to_underlying(engine_ids[index])][1] += loads[index].trade_count;
-    if (engine_ids[index] != loads[index].engine_id) {
+    if (engine_ids[index] != loads[index].engine_id && !instruments[index].is_delisted()) {
       moves.push_back(
           fmt::format("{}={}", trim_text(instruments[index].symbol), engine_ids[index]));
     }
@@ -78,6 +78,11 @@ ApiResult<Json> propose_moves(Call& call) {
   }
   KESTREL_RETURN_IF_ERROR(
       sample_trades(call.get_reader(), {std::min(after, *sequence), *sequence}, loads));
+  for (const Instrument& instrument : instruments) {
+    if (instrument.is_delisted()) {
+      loads[to_underlying(instrument.id)].trade_count = 0;
+    }
+  }
   Json result =
       describe_proposal(instruments, loads, propose_placement(loads, used_count), engine_count);
   result["day_number"] = day->day_number;
