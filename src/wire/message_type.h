@@ -74,12 +74,12 @@ enum class MessageType : std::uint8_t {
   kRestatementEnd = 57,
   // Engine to sequencer.
   kStatusReport = 72,
-  kUsageReport = 88,      // Engine to sequencer.
-  kFirmControl = 89,      // Sequencer to engine.
-  kImportFinding = 90,    // Sequencer to admin node.
-  kBreakReport = 96,      // Engine to sequencer.
-  kBrokenExecution = 97,  // Engine to gateway.
-  kOrderLabel = 102,      // Gateway to engine.
+  kUsageReport = 88,          // Engine to sequencer.
+  kFirmControl = 89,          // Sequencer to engine.
+  kImportFinding = 90,        // Sequencer to admin node.
+  kBreakReport = 96,          // Engine to sequencer.
+  kBrokenExecution = 97,      // Engine to gateway.
+  kOrderLabel = 102,          // Gateway to engine.
   kInstrumentHandover = 104,  // Sequencer to engine.
 };
 
