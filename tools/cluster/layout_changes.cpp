@@ -43,7 +43,7 @@ Result<> append_node(Deployment& deployment, NodeId node_id, const std::string& 
   node.client_port = node_id.role == Role::kGateway ? ++port : 0;
   node.udp_port = ++port;
   node.http_port = ++port;
-  node.tls_port = role == Role::kAdmin && !deployment.tls_key_path.empty() ? ++port : 0;
+  node.tls_port = node_id.role == Role::kAdmin && !deployment.tls_key_path.empty() ? ++port : 0;
   deployment.nodes.push_back(node);
   return {};
 }
