@@ -16,7 +16,7 @@ ROLES = ["viewer", "risk", "admin"]
 # The lowest role of a route, and whether a firm's operator may call it. Any other query is open to
 # all, and any other action only to the venue's administrators.
 PERMISSIONS = {
-    ("viewer", False): {"node list", "orders coverage"},
+    ("viewer", False): {"node list", "orders coverage", "instrument propose-moves"},
     ("risk", True): {
         "account deposit", "account withdraw", "account set-balance", "account set-mode",
         "account set-position-limit", "account set-limits", "account restrict",

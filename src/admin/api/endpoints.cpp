@@ -341,7 +341,7 @@ std::vector<Endpoint> make_instrument_endpoints() {
       {"propose-moves",
        "Propose moves that balance the engines by the newest day's trades",
        kQuery,
-       kAdministerVenue,
+       kViewVenue,
        propose_moves,
        {{"engines", std::uint32_t{}, "Use only this many engines, from engine 0"}}},
       {"move",
