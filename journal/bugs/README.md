@@ -5,7 +5,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others

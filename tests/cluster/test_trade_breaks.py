@@ -97,6 +97,19 @@ def test_only_a_match_of_the_current_day_can_be_broken(cluster, desk):
     assert fetch_filled(desk, 1) == "0.0000"
 
 
+@pytest.mark.xfail(reason="break-before-sequence: the search covers only the trade stream",
+                   raises=pytest.fail.Exception, strict=True)
+def test_break_of_a_match_that_the_sequencer_lacks_is_not_refused(start_exchange):
+    cluster = start_exchange()
+    buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
+    cluster.set_fault_rules("sequencer", {"kinds": ["channel"], "sources": ["engine"], "drop": 1})
+    match_number = make_trade(buyer, seller, 1)
+    with RiskDesk(cluster).start_command("trades break --timeout=2 --json", match_number,
+                                         *REASON) as command:
+        if "unknown_match" in command.stdout.read():
+            pytest.fail(f"match {match_number} was refused after its Executed report")
+
+
 def test_every_match_is_found_among_those_of_another_engine(cluster, desk):
     trader, buyer, seller = (open_session(cluster, login) for login in [LARGE_ACCOUNT_IDS[0], 1, 2])
     match_numbers = []
