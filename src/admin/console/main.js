@@ -105,6 +105,7 @@ function showPage() {
     resetAccountPage(accountId);
     selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)]);
   } else if (fragment.has("market")) {
+    renderBreakControl();
     selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS, ...PRICE_POLLS]);
   } else if (fragment.has("accounts")) {
     selectPage("accounts-page", [...COMMON_POLLS, ...openAccountList(fragment)]);

@@ -73,7 +73,7 @@ const PRICE_POLLS = [
 
 getElement("instrument-filter").addEventListener("input", renderPrices);
 getElement("prices").onclick = ({target}) => target.dataset.symbol && selectDepthSymbol(target.dataset.symbol);
-renderInto("break-control", makeActionButton("Break a trade", {
+const renderBreakControl = () => renderInto("break-control", makeActionButton("Break a trade", {
   path: "trades/break",
   title: "Break the trade",
   description: "Both executions of today's match become void. No order is reinstated.",
