@@ -131,6 +131,9 @@ record is on. `pinned` ran three times for 25 s, and `fleet` for 5, 8 and 8 s, w
 | All | 3.29, 2.41, 2.46 | 2.76, 2.03, 1.73 | 0.64, 0.61 |
 | Accept p99 | 40, 39, 33 | 71, 42, 31 | 12.8, 12.7 |
 
+Two runs of 60 s of a later commit agree: p50 3.6 and 3.5, p99 63 and 30, and 3.25% and 2.09% over 20 µs, while the host withheld 0.21 and 0.06 CPUs.
+Both were sustained.
+
 ## What stands in the way
 
 - **The host's stalls alone reach the allowance of 1%.** Ticks and lone stalls, with the backlog of the latter, cost 1.0 or more in every run. Some
