@@ -55,7 +55,7 @@ With a cheaper checker, the first profile at 6M orders/s showed three more cause
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The load threads stored the checker's backlog | 100,000 page faults a second, and up to 27% of their time in the kernel. So the earlier guess was right | [The checker's cost](checker-cost.md) was halved. The faults fell to 0, and the storage is unchanged |
+| The load threads stored the checker's backlog | 100,000 page faults a second, and up to 27% of their time in the kernel. So the earlier guess was right | [The checker's cost](checker-cost.md) was halved. The faults are 0 while it keeps up. The storage is unchanged |
 | Four standbys and two sequencer backups saturated two CPUs | They used 330 of 333 ns an order, and read their logs from disk | A third CPU, from a gateway, above 4M orders/s |
 | A checkpoint copied every unconfirmed message twice, in one step | Every second second had a p99 of 7 to 70 ms, with 1,000 page faults a second in leaders and responders. Without checkpoints, no such period. The queue to a lagging sequencer may have 600,000 trades; its size was not sampled | The checkpoint shares the queues' blocks, and copies them in parts. Its buffer's estimate includes them |
 
@@ -65,3 +65,51 @@ The three were not measured separately. Before them, three runs of 15 s carried 
 |---|---|---|---|---|
 | 7, 4, 6 | 12 | 7.6, 63 | 448 | 326 |
 | 6, 5, 5 | 12 | 8.6, 86 | 704 | 157 |
+
+`pinned` has at least 8 gateways, so the layout that `--rate` selects has 8, 4 and 5. It was measured later, after the spinning threads had got a higher
+weight, on a host that withheld up to 0.2 CPUs. No run that ended had a refusal or a violation.
+
+| Offered | Feed | Seconds | Carried | Accept p50, p99 | Round trip p99 |
+|---|---|---|---|---|---|
+| 6M | Off | 60 | Had not ended after 90 s, and gave no report | | |
+| 7.5M | Off | 4 | 6.9M | 11.8, 131 | 374,000 |
+| 9M | Off | 4 | 6.05M | 12.6, 1,178 | 1,914,000 |
+| 6M | On | 12 | 4.6M | 8.5, 88 | 3,355,000 |
+| 6M; 6 gateways, 4 CPUs for standbys and 8 for background threads | On | 10 | 5.97M | 10.2, 84 | 56,500 |
+
+**So 6M orders/s is not sustained.** What stands in the way:
+
+- The checker's log feeder is one thread, and needs 155 of the 167 ns that a CPU has for each order. In the three of these runs that timed it, it ran for about 82 ns an
+  order. Then the checker lagged, and the load threads took 65,000 to 92,000 page faults a second. That probably also happened in the 60 s run, and is not shown.
+  The next step is a feeder thread for each log.
+- Five load threads end at about 7M orders/s, before the cluster does.
+- The feed adds about 330 ns an order on the background CPUs and 200 on the standbys', or three CPUs, which this host lacks.
+
+## The second round: sockets
+
+A load thread sent to all of its sessions, and only then read reports and drew requests. Cells are round trip p50/p99 of two runs of 2 s, without the feed.
+Accept p99 was 86 to 106 with nodes on rings and 147 to 171 over UDP, in every variant.
+
+| Sends between two reads | TCP and rings, 3M/s | TCP and UDP, 1M/s | TCP and UDP, 3M/s |
+|---|---|---|---|
+| First series: all | 582/1,216, 646/1,280 | 512/1,011, 544/1,101 | 922/1,741, 883/1,664 |
+| One (7e6e620b) | 550/1,600, 474/1,382 | 448/909, 416/934 | 819/1,843, 794/1,818 |
+| Second series: all | 621/1,306, 589/1,242 | 550/1,101, 506/1,075 | |
+| All, but due requests are added after each | 582/1,280, 550/1,216 | 493/1,075, 474/1,165 | |
+| **Six** | 563/1,229, 557/1,229 | 486/1,075, 474/973 | |
+
+With one send, a share of 70% for a gateway's writes lowered the median at 1M/s to 390 and 374, and raised p99 at 3M/s to 1,741 and 1,715, so it was dropped. More load
+threads, taken from the nodes, moved the wait to the gateways: 461/1,242 with 8 at 3M/s, and 429/1,075 with 10 at 1M/s.
+
+**The targets are missed, and no system call was removed.** At 1M/s the six load threads spend 85% of their time in the kernel, and the gateways 82%, at about one
+send for two orders. A round trip of 180 leaves 160 sessions no time to batch, so it needs about twice those calls, and more CPUs than the host has.
+
+## `fsync` mode
+
+One run of 2 s each, on a host that withheld 0.2 to 0.4 CPUs. Nothing was changed.
+
+| Cluster | Accept p50, p99 |
+|---|---|
+| `small`, 5,000 orders/s | 947, 1,626; with `replicated`, 178, 429 |
+| `pinned` on rings, 300,000/s | 1,152, 10,445. [The disk's limit](fsync-commit.md) for twelve replicas is about 800 |
+| Offered 3M/s, of which it carried 2.37M | 2,534, 14,131 |

@@ -65,7 +65,7 @@ before and 422 after. Its batches hide those misses, and the cluster was not mea
 
 ## What stands in the way
 
-A gateway needs 1,280 ns and accept p50 is 3.1 µs, so the targets of 800 and 2 are missed. Every change above is worth 5% or less, which is
+A gateway needs 1,280 ns and accept p50 is 3.1 µs, or 1,420 and 3.5 in two runs of 60 s with the feed, so the targets of 800 and 2 are missed. Every change above is worth 5% or less, which is
 about what three runs can resolve. The rest of the gap is 2,000 instructions on a shared core, spread over the features that the minimal path lacks:
 OUCH options, holds, resends, order types and metrics. Closing it needs a second, specialized path for plain orders, or one cache line for each message
 with a protocol other than OUCH. Placing a leader and its responder in one L3 would save 190 ns and both ends' stalls, where the host shows its topology.

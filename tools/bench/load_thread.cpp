@@ -10,6 +10,8 @@ constexpr std::size_t kMaxTimersPerTick = 256;
 constexpr std::uint64_t kTicksPerPhaseCheck = 25;  // The check of Phase::kDrain scans all orders.
 constexpr std::size_t kMaxBatchSize = 2'048;       // Of requests and of socket events.
 constexpr std::size_t kMaxRingBatchSize = 32;  // A write is cheap, so requests wait for few others.
+/// Between two reads of sockets. With 1, the sends fall behind in bursts; see journal/capacity.md.
+constexpr std::size_t kMaxSendCount = 6;
 constexpr std::size_t kInputBufferSize = 256 << 10;
 constexpr std::uint64_t kRequestsPerBalanceQuery = 500;
 
@@ -102,11 +104,10 @@ void LoadThread::queue_flush(std::uint32_t session_index) {
   }
 }
 
-// A send to a socket takes microseconds, and a thread has dozens of sessions. After each one, the
-// loop reads the reports and adds the requests that are due, so that neither waits for a whole
-// pass.
+// A send to a socket takes microseconds, and a thread has dozens of sessions. After a few, the loop
+// reads the reports and adds the requests that are due, so that neither waits for a whole pass.
 void LoadThread::flush_sessions() {
-  for (std::size_t count = context_.sockets.uses_rings() ? flush_queue_.size() : 1;
+  for (std::size_t count = context_.sockets.uses_rings() ? flush_queue_.size() : kMaxSendCount;
        count > 0 && !flush_queue_.empty() && flush_queue_.front().time <= context_.now; --count) {
     const std::uint32_t session_index = flush_queue_.front().session_index;
     flush_queue_.pop_front();
