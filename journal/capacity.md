@@ -83,7 +83,7 @@ weight, on a host that withheld up to 0.2 CPUs. No run that ended had a refusal 
   order. Then the checker lagged, and the load threads took 65,000 to 92,000 page faults a second. That probably also happened in the 60 s run, and is not shown.
   The next step is a feeder thread for each log.
 - Five load threads end at about 7M orders/s, before the cluster does.
-- The feed adds about 330 ns an order on the background CPUs and 200 on the standbys', or three CPUs, which this host lacks.
+- The feed adds about 360 ns an order on the background CPUs and 200 on the standbys', or three CPUs, which this host lacks.
 
 ## The second round: sockets
 
