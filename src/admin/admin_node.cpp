@@ -122,7 +122,7 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.attempt_id = key.attempt_id;
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
-    if (batch.size() == 1 || (remaining_count == 0 && request.import_mode == ImportMode::kUpdate)) {
+    if (batch.size() == 1 || (remaining_count == 0 && key.issue_time != LogTime::max())) {
       channel_.send_message(OrderedAdminRequest{
           .uncertainty_ms = key.uncertainty_ms, .issue_time = key.issue_time, .request = request});
     } else {

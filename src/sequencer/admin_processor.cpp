@@ -23,9 +23,10 @@ Date get_expiry_date(const AdminRequest& request, WallTime time) {
              : Date{};
 }
 
-/// Returns whether `step` changes what the state before the import has.
-bool is_existing_subject(const ImportStep& step, const ExchangeState& state) {
-  return !step.is_creation &&
+/// Returns whether `step` sets a value, also an equal one, of a subject that `state` has.
+bool is_setting_step(const AdminRequest& request, const ImportStep& step,
+                     const ExchangeState& state) {
+  return !step.is_creation && !is_firm_action(request.event, FirmAction::kCreate) &&
          (step.event.account_id == kNoAccount || state.find_ledger(step.event.account_id));
 }
 
@@ -273,11 +274,12 @@ void AdminProcessor::check_import_part(std::size_t index) {
   const AdminRequest& request = active_->batch[index];
   if (const auto step = active_->dry_run->try_request(request, index); !step) {
     report_import_finding(index, step.error());
+  } else if (active_->issue_time && is_setting_step(request, *step, state_) &&
+             action_times_.is_superseded(make_setting_request(request, *step),
+                                         *active_->issue_time)) {
+    report_import_finding(index, kSuperseded);
   } else if (step->is_change) {
-    const bool is_superseded =
-        active_->issue_time && is_existing_subject(*step, state_) &&
-        action_times_.is_superseded(make_setting_request(request, *step), *active_->issue_time);
-    report_import_finding(index, is_superseded ? kSuperseded : kOk, step->is_creation);
+    report_import_finding(index, kOk, step->is_creation);
   }
   if (index + 1 == active_->batch.size()) {
     begin_phase(&AdminProcessor::check_import_result);
@@ -314,7 +316,7 @@ void AdminProcessor::apply_import_part(std::size_t index) {
   if (step->is_change || (active_->has_unconfirmed_commands && !is_new)) {
     actions_.commit_import_step(active_->outcome, *step, is_new);
   }
-  if (active_->issue_time && step->is_change && !step->is_creation && !is_new) {
+  if (active_->issue_time && !is_new && is_setting_step(request, *step, state_)) {
     action_times_.record_action(make_setting_request(request, *step), *active_->issue_time,
                                 active_->time.log, active_->uncertainty);
   }

@@ -94,7 +94,7 @@ StepResult plan_login(AdminRequest request, const ExchangeState& state) {
   });
 }
 
-StepResult plan_binding(const AdminRequest& request, const ExchangeState& state) {
+StepResult find_or_add_binding(const AdminRequest& request, const ExchangeState& state) {
   auto binding = request.event.get_body<AccountBinding>();
   if (const Login* const login = state.get_reference_data().find_login(binding.username)) {
     const std::vector<AccountId>& ids = login->account_ids;
@@ -106,6 +106,17 @@ StepResult plan_binding(const AdminRequest& request, const ExchangeState& state)
   return validate_admin_request(request, state).map([](const StreamEvent& event) {
     return ImportStep{event};
   });
+}
+
+/// The request's `user_ref_index` is 0 for any index, or else the required one plus 1.
+StepResult plan_binding(const AdminRequest& request, const ExchangeState& state) {
+  const int required_position = request.event.get_body<AccountBinding>().user_ref_index;
+  StepResult step = find_or_add_binding(request, state);
+  if (step && required_position != 0 &&
+      step->event.get_body<AccountBinding>().user_ref_index + 1 != required_position) {
+    return tl::unexpected{kIndexesWouldChange};
+  }
+  return step;
 }
 
 StepResult plan_account_step(const AdminRequest& request, const ExchangeState& state) {

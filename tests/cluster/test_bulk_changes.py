@@ -151,6 +151,25 @@ def test_import_and_single_actions_do_not_undo_each_other(desk, write_file):
     assert "row 3" in desk.expect_refusal("superseded", "account import --update", path, issue_time)
     desk.run_command("account import --update", path)
     desk.expect_refusal("superseded", "account set-balance 2 1", issue_time)
+    desk.run_command("account import --update", write_file("account_id,balance\n3,1000000\n"))
+    desk.expect_refusal("superseded", "account set-balance 3 1", issue_time)
+
+
+def test_import_refuses_an_index_that_the_account_would_not_get(desk, write_file):
+    for rows in ["1,NEW:1\n2,NEW:2", "1,NEW:0\n2,NEW:0", "1,U00001:1"]:
+        assert "another UserRefIdx" in desk.expect_refusal(
+            "invalid_argument", "account import --update", write_file(f"account_id,logins\n{rows}"))
+
+
+def test_delayed_binding_does_not_undo_a_later_unbinding(desk):
+    issue_time = f"--issue-time={desk.fetch_json('action time')['issue_time']}"
+    desk.run_command("login bind U00001 2")
+    desk.run_command("login bind U00001 3", issue_time)
+    desk.run_command("login update U00001 --enabled false")
+    desk.run_command("login unbind U00001 3")
+    for accounts in ["3", "4 3"]:
+        desk.expect_refusal("superseded", f"login bind U00001 {accounts}", issue_time)
+    desk.run_command("login bind U00001 4 3")
 
 
 def test_repeated_import_waits_for_the_engine_that_the_first_awaits(cluster, desk, write_file):

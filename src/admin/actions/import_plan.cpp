@@ -235,10 +235,13 @@ void ImportPlan::add_logins(const Call& call) {
       bindings.emplace(index ? *index : kMaxAccountsPerLogin, std::pair{&row, username});
     }
   }
-  for (const auto& [row, username] : bindings | std::views::values) {
+  for (const auto& [index, entry] : bindings) {
+    const auto& [row, username] = entry;
+    const auto required_position =
+        static_cast<std::uint16_t>(index < kMaxAccountsPerLogin ? index + 1 : 0);
     add_request({row->row_number, "logins"},
                 make_event(EventType::kAccountBound, kNoAccount,
-                           AccountBinding{.username = username, .account_id = row->id}));
+                           AccountBinding{username, required_position, row->id}));
   }
 }
 

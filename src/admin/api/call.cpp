@@ -96,6 +96,10 @@ std::string_view describe_refusal_cause(RequestStatus status, const AdminRequest
   if (status == RequestStatus::kCapacityExceeded) {
     return describe_capacity(request.event.type);
   }
+  if (request.import_mode != ImportMode::kNone && status == RequestStatus::kIndexesWouldChange) {
+    return "the account would have another UserRefIdx than the cell gives; a login's indexes "
+           "have no gap or repeat, and an import changes none";
+  }
   if (request.import_mode == ImportMode::kCreate && status == RequestStatus::kFirmExists) {
     return "the firm has another limit; --update changes it";
   }

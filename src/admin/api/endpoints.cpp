@@ -257,7 +257,7 @@ std::vector<Endpoint> make_login_endpoints() {
        {username}},
       {"bind",
        "Append accounts to a login",
-       kAction,
+       kSetting,
        kAdministerFirm,
        bind_accounts,
        {username, accounts}},
