@@ -482,6 +482,7 @@ def test_sign_out_stops_the_retries_and_keeps_their_status(cluster, console):
     console.open_account(3)
     console.wait_for_text("#account-totals", "Balance")
     kill_nodes(cluster.get_nodes("admin"))
+    console.wait_for_text("#connection-error", "no admin node")  # The banner moves the buttons.
     console.browser.execute_script("""
         const send = sendAction;
         sendAction = (...values) => send(...values).finally(() => window.hasEnded = true);""")
