@@ -12,6 +12,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [unchanged-replace-label](unchanged-replace-label.md): the drop copy and a rebuild miss the ClOrdID of a FIX replace that changes nothing
 
 ## Partly fixed
 
