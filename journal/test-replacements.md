@@ -285,3 +285,41 @@ It logged duplicates at every group. After other changes had moved the seeds' dr
 gateway's assertion ended the run before the `protocol` check could fail. The mutant now acts at engines alone, with the same check
 and seeds, and is caught at seed 96. An independent model judged that weaker, since no mutant then covered the sequencer. As it
 proposed, `log_duplicate_sequencer_messages` does so, without withdrawal decisions; seed 115 catches it.
+
+## Changes since e88c0fa
+
+A model reviewer that wrote none of the changes read the differences in `tests`, `tools/checker`, `tools/bench`, `models` and
+`docs/guarantees.md`. No mutant, model case or required counter was deleted. It ran only the simulator and three mutants.
+
+### Weaker, and restored
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| With an unpublished break, the simulator skipped the firm rule for the account's `CreditRetained` | Any excess, of any firm, which then became that firm's bound (P1) | Only a net account's own firm may rise, by the value of its unpublished breaks, once. The mutant `retain_break_value_twice` fails at seed 36 |
+
+### Weaker, and left so
+
+| Change | What is lost |
+|---|---|
+| `LeaderStaysAfterABriefLossOfAllItsInput` has `leader_timeout` 150 ms, not 50 | A leader must now stay through one timeout without input, not three. The product changed: the old test contradicts a failover within 100 ms. The new one is three heartbeats from the limit, and a second test bounds the other side |
+| `LeaderRepairsWhenNoBackupAnswers` waits up to 250 ms more | An account service's prompt change of source, whose timeout rose from 10 to 100 ms. The counts are still exact |
+| The bench waits up to 20 s for executions, not 300 ms | A late execution is neither a failure nor reported. A lost one still fails P3. The wait followed one P3 report at 10M orders/s, whose cause is unproven |
+| The checker treats a net account's break as a set limit | No history shows the confirmation. New orders have the earlier limit until a balance answer shows that the gateway has the break; replaces and restatements keep it. The amount is exact |
+| The guarantee that a Mass Cancel takes effect at one log position has exceptions | It [did not hold before](bugs/mass-cancel-split.md) either. The bug stays open |
+| `fill_sequencer_log` trades in batches too small to pack | The log has its former size, but these backup, generation and corruption tests no longer ensure that it has the packed entries of a busy cluster |
+| `RawSession` always requests breaks in its restatement | Most cluster tests no longer send the query of a 0.3.1 client |
+
+### As strict
+
+| Change | Judgment |
+|---|---|
+| The simulator's P1 and position rule exclude a break's increase | Exactly its value, on the opposite side. For an order, only until its engine applies the break's event, which must precede the confirmation; for an account's use and a withdrawal, only until it is published |
+| `credit.pml` has breaks | The earlier scenarios have the same assertions. The new ones omit credit moves, and stream events during a fence |
+| The K21 test has no timing, and 50,000 orders for 200,000 | It was a non-strict expected failure, which could not fail. `BookJobsTest` asserts the interleaving. No test bounds a bystander's delay |
+| `PartlyFilledGapStaysOpenThroughOutageAndThenCloses` loses 400 events | The gap must exceed one datagram. The same limits |
+| The checker is pipelined, and a sequencer replica checks the whole stream for shard 0 | Every rule remains. A failed request or two failed replicas give a source error, which fails the bench. Remote engine logs were skipped before, and are now checked |
+| `CommitTime` is read after each command of a backlog | It is read after the commit and the accept, as accept latency is defined. Figures from before and after differ in method, by about 0.2 points of the share over 20 µs |
+| `excess_share` comes from a sample of all orders | The same definition, with fewer slow samples |
+| The bench's sessions fail over after three heartbeat intervals, and poll on every tick while they reconnect | 300 ms by default, as before. The second change removes the load generator's own delay from recovery times, so earlier ones are not comparable |
+| Credit sums have 128 bits; each account service shard limits its own data loss; the engine count left the shared settings | A false alarm removed; more faults allowed; `test_gateway_without_an_added_engine_stops_at_the_open` replaces the case |
+| The admin token's tests, the import limit, poll counts, the CPU layout and two re-anchored mutants | The same assertions for the new behavior |

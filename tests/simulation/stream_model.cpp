@@ -74,20 +74,38 @@ CreditSum StreamModel::sum_credit(FirmId firm_id) const {
   return credit;
 }
 
+// No limit refuses a break, and the credit that a net account retains for it precedes its events.
+std::int64_t StreamModel::compute_break_allowance(const StreamEvent& event, FirmId firm_id) {
+  if (event.type != EventType::kCreditRetained) {
+    return 0;
+  }
+  const AccountId account_id = event.get_body<AccountAmount>().account_id;
+  const TrueAccount& account = truth_.accounts.at(account_id);
+  if (account.get_ledger().firm_id != firm_id || !account.get_ledger().is_net()) {
+    return 0;
+  }
+  constexpr Sequence kLastPublished = TrueBreak::kUnpublished - 1;
+  return account.sum_later_breaks(kLastPublished, /*is_buy=*/true) +
+         account.sum_later_breaks(kLastPublished, /*is_buy=*/false) -
+         used_break_allowances_[account_id];
+}
+
 // A credit move first ends its donor's retention, so that event does not lower the bound.
 void StreamModel::check_firm_limits(const StreamEvent& event) {
-  // No limit refuses a break, and the credit that it retains precedes its events.
-  const bool is_break_pending =
-      event.type == EventType::kCreditRetained &&
-      std::ranges::count(truth_.accounts.at(event.get_body<AccountAmount>().account_id).breaks,
-                         TrueBreak::kUnpublished, &TrueBreak::sequence) > 0;
+  if (event.type == EventType::kTradeBroken) {
+    used_break_allowances_.erase(event.account_id);
+  }
   for (const Firm& firm : truth_.firms | std::views::drop(1)) {
     const CreditSum credit = sum_credit(firm.id);
     CreditSum& previous_credit = firm_credits_.try_emplace(firm.id, credit).first->second;
-    checks_.require(firm.limit == Money{} || is_break_pending ||
-                        credit <= std::max<CreditSum>(firm.limit.units, previous_credit),
-                    Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}",
-                    event.sequence, firm.id, credit, firm.limit.units);
+    if (firm.limit != Money{} && credit > std::max<CreditSum>(firm.limit.units, previous_credit) &&
+        checks_.require(credit - previous_credit <= compute_break_allowance(event, firm.id),
+                        Check::kExposure, "event {} raises the credit of firm {} to {} > limit {}",
+                        event.sequence, firm.id, credit, firm.limit.units)) {
+      used_break_allowances_[event.get_body<AccountAmount>().account_id] +=
+          static_cast<std::int64_t>(credit - previous_credit);
+      ++truth_.environment.coverage["sim_breaks_above_firm_limit"];
+    }
     previous_credit =
         event.type == EventType::kCreditRetained ? std::max(previous_credit, credit) : credit;
   }

@@ -22,6 +22,8 @@ class StreamModel {
   /// Returns a copy of the account's ledger, which holds from `event` on.
   static TrueLedger& append_ledger(TrueAccount& account, const StreamEvent& event);
   [[nodiscard]] CreditSum sum_credit(FirmId firm_id) const;
+  /// Returns by how much `event` may raise the firm's credit regardless of its limit.
+  [[nodiscard]] std::int64_t compute_break_allowance(const StreamEvent& event, FirmId firm_id);
   void check_firm_limits(const StreamEvent& event);
   void on_account_event(const StreamEvent& event, TrueAccount& account, TrueLedger& ledger);
   void on_trade_report(const StreamEvent& event, TrueLedger& ledger);
@@ -34,8 +36,9 @@ class StreamModel {
   GroundTruth& truth_;
   const Checks& checks_;
   std::set<RequestId> transfer_ids_;
-  std::optional<CreditMove> unfinished_move_;  // Its deposit is the next event.
-  std::map<FirmId, CreditSum> firm_credits_;   // After the last whole action.
+  std::optional<CreditMove> unfinished_move_;                // Its deposit is the next event.
+  std::map<FirmId, CreditSum> firm_credits_;                 // After the last whole action.
+  std::map<AccountId, std::int64_t> used_break_allowances_;  // Since the account's last break.
 };
 
 }  // namespace kestrel::simulation
