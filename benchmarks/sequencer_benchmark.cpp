@@ -390,8 +390,9 @@ void run_sequencer(benchmark::State& state, Topology topology) {
     }
   }
   state.SetItemsProcessed(static_cast<std::int64_t>(report_count));
-  state.counters["journal_lag"] = static_cast<double>(
-      cluster.sum_metric(Role::kSequencer, "trade_journal_lag_events") / kReplicaCount);
+  state.counters["journal_lag"] =
+      static_cast<double>(cluster.sum_metric(Role::kSequencer, "trade_journal_lag_events")) /
+      kReplicaCount;
   state.counters["catch_up_ms"] = measure_catch_up(cluster, report_rate) / 1.0ms;
   state.counters["gaps"] = cluster.sum_metric(Role::kGateway, "stream_gaps_total");
 }

@@ -37,7 +37,7 @@ These come from profiles before and after; the changes of one row above were not
 
 ## Parallel apply lost
 
-[The design on paper](partitioning.md) gave each worker some accounts, whose reports it links into the slots of one ring. The commit "Measure parallel apply of trade reports by account" has a
+[The design on paper](partitioning.md) gave each worker some accounts, whose reports it links into the slots of one ring. 6d6692bf has a
 prototype of that step alone. Wall ns a report:
 
 | One thread | 1 worker | 2 workers | 4 workers |

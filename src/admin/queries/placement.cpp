@@ -69,8 +69,7 @@ std::vector<EngineId> propose_placement(std::span<const PlacedInstrument> instru
   std::vector<EngineLoad*> ranking(engine_count);
   std::iota(ranking.begin(), ranking.end(), engines.data());
   do {
-    std::ranges::stable_sort(ranking,
-                             [](const auto* left, const auto* right) { return *right < *left; });
+    std::ranges::sort(ranking, [](const auto* left, const auto* right) { return *right < *left; });
   } while (std::ranges::any_of(ranking, [&](EngineLoad* source) {
     return move_best_instrument(*source, *ranking.back(), max_gap);
   }));

@@ -73,6 +73,7 @@ ApiResult<Json> propose_moves(Call& call) {
   const Sequence after = std::max(day->start_sequence.value_or(Sequence{}),
                                   get_base_sequence(call.get_cluster().get_genesis()));
   std::vector<PlacedInstrument> loads;
+  loads.reserve(instruments.size());
   for (const Instrument& instrument : instruments) {
     loads.push_back({instrument.engine_id});
   }

@@ -26,8 +26,7 @@ TradeJournalReader open_reader(Disk& disk, std::uint8_t generation) {
 }  // namespace
 
 TradeStore::TradeStore(const NodeContext& context, Disk& disk)
-    : disk_{disk},
-      retention_bytes_{context.config.stream.journal_retention_bytes},
+    : retention_bytes_{context.config.stream.journal_retention_bytes},
       last_sequence_{get_base_sequence(context.genesis)},
       checkpoint_sequence_{last_sequence_},
       capacity_{std::max<std::size_t>(

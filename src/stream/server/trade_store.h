@@ -115,7 +115,6 @@ class TradeStore {
   void retry_writes();
   void maintain_journal();
 
-  Disk& disk_;
   std::uint64_t retention_bytes_;
   Sequence last_sequence_;
   Sequence checkpoint_sequence_;  // The log can rebuild the events after this.

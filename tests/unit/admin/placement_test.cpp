@@ -11,9 +11,9 @@ constexpr std::size_t kEngineCount = 32;
 
 /// Zipf-distributed trades, placed round-robin.
 std::vector<PlacedInstrument> make_instruments() {
-  std::vector<PlacedInstrument> instruments;
-  for (std::size_t index = 0; index < 12'000; ++index) {
-    instruments.push_back({static_cast<EngineId>(index % kEngineCount), 10'000'000 / (index + 1)});
+  std::vector<PlacedInstrument> instruments(12'000);
+  for (std::size_t index = 0; index < instruments.size(); ++index) {
+    instruments[index] = {static_cast<EngineId>(index % kEngineCount), 10'000'000 / (index + 1)};
   }
   return instruments;
 }

@@ -23,8 +23,9 @@ TEST(PackedRowsTest, RestoresEveryLayoutAndEverySuffix) {
   for (int round = 0; round < 3000; ++round) {
     const std::size_t row_size = RowLayout::kMinRowSize + round % 49;
     const std::size_t row_count = 1 + random() % 40;
-    const std::array<std::uint64_t, 5> masks{
-        0, UINT64_MAX, random(), random() & random() & random(), std::uint64_t{1} << round % 64};
+    const std::uint64_t bits = random();
+    const std::array<std::uint64_t, 5> masks{0, UINT64_MAX, random(), bits & bits >> 1 & bits >> 2,
+                                             std::uint64_t{1} << round % 64};
     const std::uint64_t mask = masks[round % masks.size()];
     ByteBuffer rows(row_count * row_size);
     for (std::size_t index = 0; index < rows.size(); ++index) {
