@@ -70,7 +70,10 @@ RequestStatus check_break_order(const BreakOrder& order, const ExchangeState& st
   }
   const Instrument* const instrument =
       state.get_reference_data().find_instrument(order.instrument_id);
-  return instrument != nullptr && instrument->engine_id == get_engine_id(order.match_number) &&
+  // After the close, the instrument may have left the engine of the match.
+  return instrument != nullptr &&
+                 to_underlying(get_engine_id(order.match_number)) <
+                     state.get_market().engine_count &&
                  order.quantity <= kMaxQuantity && order.price <= kMaxPrice &&
                  !is_buy(order.sell_side)
              ? kOk

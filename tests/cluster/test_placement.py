@@ -59,6 +59,19 @@ def test_proposed_moves_apply_between_days_and_survive_a_restart(start_exchange)
                == sorted(engines))
 
 
+def test_trade_is_broken_after_its_instrument_has_moved(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    session = open_session(cluster)
+    session.enter_order(1)
+    session.enter_order(1, side="S")
+    match_number = session.expect_report(Executed).match_number
+    desk.end_day()
+    desk.apply_action("instrument move", f"{SYMBOLS[0]}={1 - (match_number >> 56)}")
+    desk.apply_action("trades break", match_number, "--reason=erroneous price")
+    open_session(cluster, is_market_closed=True).wait_for_exposure(filled=0)
+
+
 def test_engine_is_added_under_load_and_takes_over_every_instrument(start_exchange, transport):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
