@@ -25,6 +25,13 @@ The target is the worst of five runs, which no row has had.
 | `partition`, 4% | `pinned` | 1.0% | 0 | 50 | |
 | With packed stream packets, and no fetch of late ones | | | | | |
 | `sequencer-crash`, 4% | `fleet` | 0.1%, 0.0% | 0, 0 | 241, 56 | 3, 3 |
+| At 92b739a | | | | | |
+| `sequencer-crash` | `pinned`, `fleet` | 0.1% | 0, 0 | 4, 11 | 3, 3 |
+| `engine-crash` | `pinned` | 0.1% | 0 | 28 | 3 |
+| `sequencer-pause` | `pinned` | 0.2% | 0 | 5 | |
+| `engine-pause` | `fleet` | 0.1% | 0 | 76 | |
+| `partition` | `pinned`, `fleet` | 0.1% | 0, 0 | 69, 75 | |
+| `sequencer-crash`, 4% | `pinned`, `fleet` | 0.0% | 0, 0 | 74, 63 | 3, 4 |
 
 [Moving replicas](replica-placement.md) has the runs of that design. Three runs with a probe for long polls were lost to a slow symbol lookup.
 
@@ -41,7 +48,7 @@ The target is the worst of five runs, which no row has had.
 
 ## Thirty minutes at 300,000 orders/s
 
-Both runs had four CPUs of a host with a load average of 50 to 130, which also ran builds and tests, so their delays say little. Faults began after ten minutes.
+Both runs had four CPUs of a host with a load average of 50 to 130, which also ran builds, tests and a leftover cluster, so their delays say little. Faults began after ten minutes.
 
 | Run | Result |
 |---|---|

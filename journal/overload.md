@@ -47,3 +47,6 @@ behind. After 20 ms without an answer an engine counts as stalled, which lifts t
 
 A batch of ring clients now ends after 16 KiB, and the next continues the pass. After a full batch, the nodes' rings are read until they are empty, as the
 sockets already were. On four CPUs of a loaded host, one pair of runs had 229,626 refusals and 505 timeouts before, and none and 26 afterwards, with nine times the goodput.
+
+On 32 cores with steal of 0.0%, the same 4.5M orders/s for 10 s then had a goodput of 1.90M/s and no reject; the generator dropped 5.6 million requests unsent. A surge of
+2M/s gave 1.59M/s, and was normal after 300 ms. The long surge's backlog in the generator outlasted the run's remaining 5 s, so its recovery was not measured.
