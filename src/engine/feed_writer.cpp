@@ -32,6 +32,12 @@ void FeedWriter::list_instrument(InstrumentId instrument_id, const Symbol& symbo
   write_message(instrument_id, itch::Directory{.symbol = symbol});
 }
 
+void FeedWriter::break_trade(InstrumentId instrument_id, MatchNumber match_number) {
+  if (is_listed(instrument_id)) {
+    write_message(instrument_id, itch::BrokenTrade{.match_number = to_underlying(match_number)});
+  }
+}
+
 void FeedWriter::delist_instrument(InstrumentId instrument_id) {
   set_trading_state(instrument_id, itch::TradingState::kHalted, kDelistedReason);
   is_directory_changed_ = true;  // The directory differs from that of the genesis.

@@ -77,6 +77,8 @@ class FeedWriter {
 
   /// Adds an instrument of this engine to the directory, if it is new. It starts halted.
   void list_instrument(InstrumentId instrument_id, const Symbol& symbol);
+  /// Writes nothing unless the instrument is listed. A new generation lists none that has left.
+  void break_trade(InstrumentId instrument_id, MatchNumber match_number);
   /// Halts it, and omits it from the next session's directory.
   void delist_instrument(InstrumentId instrument_id);
   /// The instrument stays listed until the next session.

@@ -9,8 +9,7 @@ void TradeBreaker::break_trade(const BreakOrder& order, WallTime time) {
   for (const StreamEvent& event : report.make_events()) {
     break_execution(event.account_id, event.get_body<TradeBreak>());
   }
-  feed_.write_message(order.instrument_id,
-                      itch::BrokenTrade{.match_number = to_underlying(order.match_number)});
+  feed_.break_trade(order.instrument_id, order.match_number);
 }
 
 void TradeBreaker::break_execution(AccountId account_id, const TradeBreak& execution) {

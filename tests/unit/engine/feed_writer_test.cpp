@@ -84,6 +84,19 @@ TEST_F(FeedWriterTest, ShowsMakersAndOnlyTheRemainderOfATaker) {
   EXPECT_THAT(take_feed(), ElementsAre("A #1 10@100", "E #1 10", "A #2 15@101"));
 }
 
+TEST_F(FeedWriterTest, AnnouncesABreakOnlyForAListedInstrument) {
+  BreakOrder order;
+  order.instrument_id = InstrumentId{4};
+  order.buyer.account_id = AccountId{0};
+  order.seller.account_id = AccountId{1};
+  send_command(1, EventType::kBreakOrdered, kNoAccount, order);
+  EXPECT_TRUE(take_feed().empty());
+  add_instrument(2, /*is_halted=*/false);
+  std::ignore = take_feed();
+  send_command(3, EventType::kBreakOrdered, kNoAccount, order);
+  EXPECT_THAT(take_feed(), ElementsAre("B"));
+}
+
 TEST_F(FeedWriterTest, ReductionIsACancelAndRemovalIsADelete) {
   send_message(make_order(0, 1, Side::kBuy, 10, 100));
   cancel_order(1, 4);
