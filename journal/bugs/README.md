@@ -5,6 +5,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [applied-repeat-is-refused](applied-repeat-is-refused.md): the repeat of an applied import or new password can exit with 1
 - [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
@@ -214,6 +215,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
 - [history-omits-settings](history-omits-settings.md): `account history` omitted next-day balances and position limits
 - [import-controls](import-controls.md): an import dropped `killed`, `restricted_symbols` and `halted`
+- [import-index](import-index.md): an import gave an account another UserRefIdx than its file stated
 - [indirect-undo](indirect-undo.md): a delayed `set-balance` or `set-firm` undoes a later action of another kind
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
 - [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
@@ -492,6 +494,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [trimmed-journal](trimmed-journal.md): `journal log` printed nothing for an open order
 - [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
 - [unknown-account-queries](unknown-account-queries.md): the export of an unknown account was empty, with exit code 0
+- [unordered-cells-and-bindings](unordered-cells-and-bindings.md): a delayed action undid an import's unchanged cell, a binding or an unbinding
 - [upgrade-edit-order](upgrade-edit-order.md): The upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
 - [upgrades-1](upgrades-1.md): a stopped cluster that had lost a host had no documented way to start
 - [upgrades-2](upgrades-2.md): the list of voided executions omitted those that other engine logs had

@@ -45,9 +45,6 @@ bool ActionTimes::is_superseded(const AdminRequest& request, LogTime issue_time)
 
 void ActionTimes::record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
                                 Duration uncertainty) {
-  if (request.event.type == kAccountBound && request.removal == Removal::kNone) {
-    return;  // Only an unbinding supersedes a login's earlier bindings.
-  }
   const LogTime now = read_clock(entry_time);
   const LogTime time =
       is_kill(request.event)
@@ -148,7 +145,10 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
     add_changed_fields(pack_name(event.get_body<InstrumentLimits>().symbol),
                        {KeptFields::kMaxOrderNotional, KeptFields::kMaxOrderQuantity});
   } else if (event.type == kAccountBound) {
-    add_setting(pack_name(event.get_body<AccountBinding>().username), 0);
+    const auto binding = event.get_body<AccountBinding>();
+    add_setting(XXH3_64bits_withSeed(binding.username.data(), binding.username.size(),
+                                     to_underlying(binding.account_id)),
+                0);
   } else if (event.type == kOperatorChanged) {
     const OperatorName name = event.get_body<Operator>().name;
     add_setting(XXH3_64bits(name.data(), name.size()), 0);

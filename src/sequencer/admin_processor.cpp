@@ -226,6 +226,9 @@ void AdminProcessor::check_part(std::size_t index) {
   const auto step = active_->dry_run->try_request(active_->batch[index], index);
   if (!step) {
     complete_active_request(step.error(), index);
+  } else if (active_->issue_time &&
+             action_times_.is_superseded(active_->batch[index], *active_->issue_time)) {
+    complete_active_request(kSuperseded, index);
   } else if (index + 1 == active_->batch.size()) {
     begin_phase(&AdminProcessor::apply_part);
   }
@@ -433,8 +436,10 @@ RequestStatus AdminProcessor::check_admission() const {
 
 void AdminProcessor::record_ordered_action() {
   const StreamEvent& event = active_->batch[0].event;
-  action_times_.record_action(active_->batch[0], *active_->issue_time, active_->time.log,
-                              active_->uncertainty);
+  for (std::size_t index = 0; index < active_->batch.size(); ++index) {
+    action_times_.record_action(active_->batch[index], *active_->issue_time, active_->time.log,
+                                active_->uncertainty);
+  }
   if (event.type == EventType::kFirmAssigned) {
     AdminRequest linked_request = active_->batch[0];
     for (const AccountId account_id : list_linked_accounts(event.account_id, state_)) {

@@ -172,6 +172,27 @@ def test_delayed_binding_does_not_undo_a_later_unbinding(desk):
     desk.run_command("login bind U00001 4 3")
 
 
+def test_delayed_unbinding_does_not_undo_a_later_binding(desk, write_file):
+    issue_time = f"--issue-time={desk.fetch_json('action time')['issue_time']}"
+    desk.run_command("login update U00001 --enabled false")
+    desk.run_command("login bind U00001 2 3")
+    desk.run_command("account import --update", write_file("account_id,logins\n4,U00001\n"))
+    for account_id in (2, 3, 4):
+        desk.expect_refusal("superseded", "login unbind U00001 --renumber", account_id, issue_time)
+    desk.run_command("login unbind U00001 1 --renumber", issue_time)
+    assert desk.fetch_json("login show U00001")["account_ids"] == [2, 3, 4]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/applied-repeat-is-refused.md")
+def test_repeat_of_an_applied_import_ignores_a_later_reinstatement(desk, write_file):
+    desk.run_command("account kill 1")
+    path = write_file("account_id,balance,killed\n1,5,true\n")
+    command = f"account import --update {path} --request-id {uuid.uuid4()}"
+    desk.run_command(command)
+    desk.run_command("account reinstate 1")
+    assert desk.fetch_json(command)["duplicate"]
+
+
 def test_repeated_import_waits_for_the_engine_that_the_first_awaits(cluster, desk, write_file):
     kill_nodes(cluster.get_nodes("engine-1")[:2])
     path = write_file("account_id,max_order_quantity\n1,5\n")

@@ -263,7 +263,7 @@ std::vector<Endpoint> make_login_endpoints() {
        {username, accounts}},
       {"unbind",
        "Remove an account from a disabled login",
-       kAction,
+       kSetting,
        kAdministerFirm,
        unbind_account,
        {username,
