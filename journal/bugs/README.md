@@ -18,7 +18,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Partly fixed
 
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
-- [K5](K5.md): a lost FIX state directory lost execution reports
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
@@ -233,6 +232,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K3](K3.md): some resends got no outcome
 - [K4](K4.md): a QuickFIX initiator skipped a report when the adapter stopped during a resend
+- [K5](K5.md): a lost FIX state directory lost execution reports
 - [K6](K6.md): an order that had executed was resolved as not live
 - [K8](K8.md): Accepted timestamps of two gateways could contradict the log's order
 - [K10](K10.md): a reduction overtook a held request and changed its outcome
