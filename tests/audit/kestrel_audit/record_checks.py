@@ -6,13 +6,37 @@ from .history import Account, History
 from .risk_desk import parse_amount
 
 
+def compute_closed_remainders(account: Account) -> dict[int, int]:
+    """Return the unexecuted quantity of each order that the export shows executed and closed."""
+    remainders: dict[int, int] = {}
+    executed_ids, closed_ids = set(), set()
+    for row in account.order_rows:
+        order_id = int(row["order_id"])
+        if row["event"] in ("accepted", "replaced"):
+            remainders[order_id] = int(row["quantity"])
+            closed_ids.add(int(row["original_order_id"] or 0))
+        elif row["event"] == "executed":
+            remainders[order_id] = remainders.get(order_id, 0) - int(row["quantity"])
+            executed_ids.add(order_id)
+        if row["open_quantity"] == "0":
+            closed_ids.add(order_id)
+    return {order_id: remainders[order_id] for order_id in executed_ids & closed_ids}
+
+
 def check_order_export(history: History, account: Account) -> None:
     rows = account.order_rows
     exported = Counter((row["event"], int(row["order_id"]), int(row["quantity"] or 0),
                         int(row["match_number"] or 0)) for row in rows)
     received: Counter[tuple[str, int, int, int]] = Counter()
+    remainders = compute_closed_remainders(account)
     for view in account.views:
         for _, report in view.reports:
+            # The gateway itself answers the resend of a partly executed, closed order.
+            if (report.kind == "canceled" and report.reason == ord("Z")
+                    and view.send_indexes.get(report.order_id, -1)
+                    > account.send_indexes[report.order_id]
+                    and remainders.get(report.order_id) == report.quantity):
+                continue
             # A Modified has become a cancel without a reason.
             is_engine_report = report.is_ack or report.match_number or (
                 report.kind == "canceled" and report.reason)
