@@ -323,3 +323,4 @@ A model reviewer that wrote none of the changes read the differences in `tests`,
 | The bench's sessions fail over after three heartbeat intervals, and poll on every tick while they reconnect | 300 ms by default, as before. The second change removes the load generator's own delay from recovery times, so earlier ones are not comparable |
 | Credit sums have 128 bits; each account service shard limits its own data loss; the engine count left the shared settings | A false alarm removed; more faults allowed; `test_gateway_without_an_added_engine_stops_at_the_open` replaces the case |
 | The admin token's tests, the import limit, poll counts, the CPU layout and two re-anchored mutants | The same assertions for the new behavior |
+| `order_export_has_every_report` exempts the gateway's own Canceled `Z` for a resend | The rule was wrong: no engine makes that report. Two sessions must have sent the order, the export must show it executed and closed, and the quantity must be its exact remainder. A model tester reviewed a version that required the other session to be the first sender, which the failing record refuted |

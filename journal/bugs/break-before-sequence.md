@@ -2,7 +2,8 @@
 
 Status: open
 
-Found by: a model tester, who broke each match directly after its Executed report, while the sequencer lost datagrams.
+Found by: a model tester, who broke each match directly after its Executed report, while the sequencer lost datagrams or its
+leader was paused.
 
 Symptom: `trades break` exits with 1 and "the current trading day has no such match", although both clients have the execution.
 Nothing changes, and the refusal is stored under its request id. A new command succeeds once `trades export` shows the match.

@@ -29,12 +29,12 @@ def check_order_export(history: History, account: Account) -> None:
                         int(row["match_number"] or 0)) for row in rows)
     received: Counter[tuple[str, int, int, int]] = Counter()
     remainders = compute_closed_remainders(account)
+    sender_counts = Counter(order_id for view in account.views for order_id in view.send_indexes)
     for view in account.views:
         for _, report in view.reports:
-            # The gateway itself answers the resend of a partly executed, closed order.
+            # The gateway itself answers the resend of another session's executed, closed order.
             if (report.kind == "canceled" and report.reason == ord("Z")
-                    and view.send_indexes.get(report.order_id, -1)
-                    > account.send_indexes[report.order_id]
+                    and report.order_id in view.send_indexes and sender_counts[report.order_id] > 1
                     and remainders.get(report.order_id) == report.quantity):
                 continue
             # A Modified has become a cancel without a reason.
