@@ -134,6 +134,22 @@ record is on. `pinned` ran three times for 25 s, and `fleet` for 5, 8 and 8 s, w
 Two runs of 60 s of a later commit agree: p50 3.6 and 3.5, p99 63 and 30, and 3.25% and 2.09% over 20 µs, while the host withheld 0.21 and 0.06 CPUs.
 Both were sustained.
 
+## Beside 0.3.1
+
+Commit 5b7903c alternated with 1d88627, in `pinned` on rings for 60 s. No run had a violation. The first of 1d88627 refused 341,148 orders; the others were sustained.
+1d88627 stamps a backlog's commit times at its end, which overstates its accept latency a little. The round trip has no such difference.
+
+| | 1d88627 | 5b7903c, with the feed and the record |
+|---|---|---|
+| Steal, CPU seconds | 14.6, 1.4, 1.6 | 3.0, 2.5, 1.0 |
+| Accept p50 | 4.8, 4.2, 3.8 | 3.6, 3.6, 3.4 |
+| Accept p99 | 181,862, 51, 46 | 34, 38, 35 |
+| Accept p99.9 | 399,770, 4,608, 6,656 | 122, 203, 122 |
+| Round trip p99 | 185,139, 227, 221 | 146, 154, 130 |
+| % under 20 µs | 89.7, 97.0, 97.6 | 97.3, 97.3, 97.4 |
+
+The long stalls are gone, and the share of slow orders is unchanged.
+
 ## What stands in the way
 
 - **The host's stalls alone reach the allowance of 1%.** Ticks and lone stalls, with the backlog of the latter, cost 1.0 or more in every run. Some
