@@ -3,7 +3,7 @@
 ## Problem
 
 The load generator, `kestrel verify` and the simulator share the product's codecs and client library, so all of them
-could share one mistake. A model that wrote none of that code listed the promises (in [docs/audit.md](../docs/audit.md)),
+could share one mistake. A model that wrote none of that code listed the promises (in [docs/audit.md](../tests/audit/README.md)),
 wrote another client and checker, and read the safety-critical code. It took the OUCH field layouts from
 `src/wire/ouch_layout.h`, as the protocol page directs.
 

@@ -10,7 +10,7 @@ A design review found that the formats could not take the planned features, leas
 - An engine dropped the rest of a command after an unknown message, and took an unknown event for a control. The gateway sent every
   time in force but day as IOC. Replicas of two builds would have diverged silently.
 
-[docs/formats.md](../docs/formats.md) has the result.
+[docs/formats.md](../src/wire/README.md) has the result.
 
 ## Checkpoint sections
 

@@ -79,7 +79,7 @@ into blocks that a disk thread has touched, because a first touch cost over 200 
 
 ## What stands in the way
 
-[The manual](../docs/stream.md#capacity) has each part's headroom.
+[The manual](../src/stream/README.md#capacity) has each part's headroom.
 
 - The leader's loop has no margin. Before the last change its samples were: building and linking 33%, the counts 11%, copies for the log and the
   backups 10%, the copy into the store 7%, verifying and receiving 8%, unpacking and checking trades 10%. A report must write one cold line

@@ -17,7 +17,7 @@ from support.session import FULL_QUANTITY, open_session
 
 
 def send_packet_as_gateway_1(cluster, node, cluster_key, version):
-    """Send an empty packet with the trailer of docs/transports.md."""
+    """Send an empty packet with the trailer of src/io/README.md."""
     salt = secrets.token_bytes(8)
     source = struct.pack("<BBH", 0, 0, 1)
     address, port = cluster.gateways[1].udp_address

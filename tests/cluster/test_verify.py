@@ -1,4 +1,4 @@
-"""Runs `kestrel verify` on histories that the test writes as docs/history-format.md describes."""
+"""Runs `kestrel verify` on histories that the test writes as tools/checker/README.md describes."""
 
 import json
 import struct

@@ -1,7 +1,7 @@
 """Records what clients send and receive while nodes fail, and checks it against the promises.
 
 Other options, such as --profile, --transport, --durability and --fanout, go to `kestrel bench
---init`. See docs/audit.md.
+--init`. See tests/audit/README.md.
 """
 
 import argparse
