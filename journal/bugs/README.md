@@ -13,7 +13,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
-- [unchanged-replace-label](unchanged-replace-label.md): the drop copy and a rebuild miss the ClOrdID of a FIX replace that changes nothing
 
 ## Partly fixed
 
@@ -492,6 +491,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [totals-1](totals-1.md): the FIX adapter failed over between two heartbeats, and canceled an idle client's orders
 - [trades-after-close](trades-after-close.md): trades followed the sequence of `day end` or of a kill
 - [trimmed-journal](trimmed-journal.md): `journal log` printed nothing for an open order
+- [unchanged-replace-label](unchanged-replace-label.md): the drop copy and a rebuild miss the ClOrdID of a FIX replace that changes nothing
 - [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
 - [unknown-account-queries](unknown-account-queries.md): the export of an unknown account was empty, with exit code 0
 - [unordered-cells-and-bindings](unordered-cells-and-bindings.md): a delayed action undid an import's unchanged cell, a binding or an unbinding

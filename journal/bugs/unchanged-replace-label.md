@@ -1,6 +1,6 @@
 # unchanged-replace-label: the drop copy and a rebuild miss the ClOrdID of a FIX replace that changes nothing
 
-Status: open
+Status: fixed
 
 Found by: a model tester, who compared each fill of a FIX session with the drop copy.
 
@@ -11,8 +11,17 @@ quantities and prices are right.
 Cause: `replace_order` in the adapter's `request_handler.cpp` confirms such a replace from its store alone. No request reaches an
 engine, so the order record has no label.
 
-Fix: None. The adapter should confirm it only after a logged request, such as a labeled Modify.
+The same held for a reduction that a self-trade decrement had overtaken.
 
-Test: `test_drop_copy_has_the_client_order_id_of_an_unchanged_replace`, an expected failure.
+Fix: Only an engine's answer confirms a replace. The adapter sends a labeled Modify with `kRenameQuantity`, which keeps the order's
+priority. The gateway forwards it, the record shows it as `modified`, and the gateway turns the engine's kIgnored into Modified, so no
+rule of the log changes. The adapter repeats it after a failover. An OUCH Replace would have lost the priority, and a reject would have
+broken the clients of 0.3.1.
 
-Cost: None.
+Remainder: a label does not say whether its Cancel serves a cancel or a replace. So the drop copy has Canceled for a replace to CumQty or
+less, and has Replaced at the first step of a reduction that an execution overtakes. The final ClOrdID and quantities are right.
+
+Test: `test_drop_copy_has_the_client_order_id_of_an_unchanged_replace`, `OrderTrackerTest.UnchangedReplaceIsRepeatedUntilAnEngineAnswers`
+and `OrderTrackerTest.SelfTradeDecrementConfirmsNoReduction` fail without the fix.
+
+Cost: Such a replace takes one round trip to its engine. Other requests pay nothing.

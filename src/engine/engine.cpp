@@ -4,6 +4,7 @@
 
 #include "core/checkpoint_section.h"
 #include "engine/request_prefetch.h"
+#include "wire/order_rename.h"
 
 namespace kestrel {
 namespace {
@@ -658,6 +659,11 @@ void Engine::on_request(const Origin& origin, const ModifyRequest& request) {
   const Quantity quantity = std::min(request.quantity, order.open_quantity);
   if (is_buy(side) != is_buy(order.side) ||
       (side == order.side && quantity == order.open_quantity)) {
+    if (side == order.side && request.quantity == kRenameQuantity) {
+      OrderEvent event = describe_order(origin.account.account_id, order);
+      event.type = OrderEventType::kModified;
+      responses_.report_event(event);
+    }
     return responses_.write_refusal(origin.gateway_id, request);
   }
   if (!crosses_.is_empty() && !prepare_reduction(origin, index, request)) [[unlikely]] {

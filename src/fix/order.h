@@ -105,6 +105,11 @@ struct Order {
   /// A replace that only lowers the quantity is an OUCH Cancel, which keeps the order's priority.
   [[nodiscard]] bool has_pending_reduction() const { return new_terms.order_id == terms.order_id; }
 
+  /// Returns whether the order is already within the OrderQty of a pending reduction.
+  [[nodiscard]] bool has_pending_rename() const {
+    return has_pending_reduction() && executed_quantity + open_quantity <= new_terms.quantity;
+  }
+
   /// Returns the open quantity that the pending requests allow, if any of them limits it.
   [[nodiscard]] std::optional<Quantity> get_open_quantity_limit() const {
     if (has_pending_cancel() || is_mass_canceled) {

@@ -213,10 +213,18 @@ void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
                                    order.has_pending_reduction() &&
                                    order.executed_quantity >= order.new_terms.quantity;
   if (report.quantity < order.open_quantity || completes_reduction) {
-    reduce_order(order, subtract_saturating(order.open_quantity, report.quantity), reason_name);
+    reduce_order(order, subtract_saturating(order.open_quantity, report.quantity), reason_name,
+                 report.reason == CancelReason::kUser);
   } else {
     const bool is_expired = report.reason == CancelReason::kExpired;
     close_order(order, is_expired ? OrderStatus::kExpired : OrderStatus::kCanceled, reason_name);
+  }
+}
+
+void OrderTracker::apply_report(Order& order, const ouch::Modified& /*report*/) {
+  if (renamed_keys_.erase(order.key) > 0 && order.has_pending_rename()) {
+    order.new_terms.quantity = order.executed_quantity + order.open_quantity;
+    confirm_replace(order, order.open_quantity, event_time_);
   }
 }
 
@@ -266,8 +274,9 @@ void OrderTracker::confirm_replace(Order& order, Quantity open_quantity,
 
 /// A Cancel names an open quantity, so an execution in flight leaves the order above the OrderQty
 /// of a pending reduction. That step is restated, and advance_pending_request cancels the rest.
-void OrderTracker::reduce_order(Order& order, Quantity open_quantity, const std::string& text) {
-  if (order.has_pending_reduction() &&
+void OrderTracker::reduce_order(Order& order, Quantity open_quantity, const std::string& text,
+                                bool is_requested) {
+  if (is_requested && order.has_pending_reduction() &&
       open_quantity <= subtract_saturating(order.new_terms.quantity, order.executed_quantity)) {
     confirm_replace(order, open_quantity, event_time_);
     return;
@@ -310,14 +319,15 @@ void OrderTracker::reject_pending_request(Order& order, const CancelRejection& r
 
 void OrderTracker::advance_pending_request(Order& order) {
   if (!order.is_open()) {  // OUCH answers no request for a closed order.
+    renamed_keys_.erase(order.key);
     while (order.has_pending_cancel() || order.has_pending_replace()) {
       reject_pending_request(order, {CancelRejectCode::kTooLate, "the order is closed"});
     }
     return;
   }
-  if (order.has_pending_reduction() && order.status != OrderStatus::kPendingNew &&
-      order.executed_quantity + order.open_quantity <= order.new_terms.quantity) {
-    confirm_replace(order, order.open_quantity, event_time_);
+  if (order.has_pending_rename() && order.status != OrderStatus::kPendingNew &&
+      renamed_keys_.insert(order.key).second) {
+    output_.send_rename(order);
   }
   if (const auto limit = order.get_open_quantity_limit(); limit && *limit < order.open_quantity) {
     output_.send_cancel(order, *limit);

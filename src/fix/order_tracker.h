@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <variant>
 
@@ -27,6 +28,9 @@ class OrderTracker final : public ClientListener {
     /// May be lost: the tracker repeats it in the next gateway session. The stored `order` may be
     /// behind the book, where its UserRefNum may by now be that of another order.
     virtual void send_cancel(const Order& order, Quantity open_quantity) = 0;
+    /// Logs the ClOrdID of a pending replace that leaves the order as it is. The answer is
+    /// Modified. The contract of send_cancel applies.
+    virtual void send_rename(const Order& order) = 0;
   };
 
   /// `now` refers to the caller's current time.
@@ -84,6 +88,7 @@ class OrderTracker final : public ClientListener {
   void on_accepted(const ouch::Accepted& report) override { receive_report(report); }
   void on_replaced(const ouch::Replaced& report) override { receive_report(report); }
   void on_canceled(const ouch::Canceled& report) override { receive_report(report); }
+  void on_modified(const ouch::Modified& report) override { receive_report(report); }
   void on_rejected(const ouch::Rejected& report) override { receive_report(report); }
   void on_executed(const ouch::Executed& report) override;
   void on_trade_broken(const ouch::BrokenTrade& report) override;
@@ -137,8 +142,8 @@ class OrderTracker final : public ClientListener {
     DayStart start;
   };
 
-  using Event = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
-                             ouch::BrokenTrade, ouch::Rejected, ouch::SystemEvent,
+  using Event = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Modified,
+                             ouch::Executed, ouch::BrokenTrade, ouch::Rejected, ouch::SystemEvent,
                              ouch::TradingStatus, DayNumber, std::unique_ptr<Reconciliation>>;
 
   struct Recovery {
@@ -161,17 +166,21 @@ class OrderTracker final : public ClientListener {
   void apply_report(Order& order, const ouch::Accepted& report);
   void apply_report(Order& order, const ouch::Replaced& report);
   void apply_report(Order& order, const ouch::Canceled& report);
+  void apply_report(Order& order, const ouch::Modified& report);
   void apply_report(Order& order, const ouch::Executed& report);
   void apply_report(Order& order, const ouch::Rejected& report);
 
   /// `order_id` has been in the book. Sends the New and Replaced reports that this implies.
   void confirm_order(Order& order, OrderId order_id);
   void confirm_replace(Order& order, Quantity open_quantity, std::optional<WallTime> time);
-  void reduce_order(Order& order, Quantity open_quantity, const std::string& text);
+  /// `is_requested` means that a Cancel of this adapter has caused the change.
+  void reduce_order(Order& order, Quantity open_quantity, const std::string& text,
+                    bool is_requested);
   void close_order(Order& order, OrderStatus status, const std::string& text);
   void reject_order(Order& order, const OrderRejection& rejection);
   void reject_pending_request(Order& order, const CancelRejection& rejection);
   /// Answers the pending request of `order` if its outcome is known, or else repeats its Cancel.
+  /// Only an engine's answer confirms a replace, so that the order record has its ClOrdID.
   void advance_pending_request(Order& order);
   void send_report(Message report, std::optional<WallTime> time);
   [[nodiscard]] bool has_day_ended(const Order& order) const;
@@ -210,6 +219,7 @@ class OrderTracker final : public ClientListener {
   std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
   /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
   std::vector<Message> import_filters_;
+  std::set<std::uint64_t> renamed_keys_;  // Of the orders whose rename is sent and unanswered.
   bool has_session_ = false;
   bool is_ready_ = false;
   bool has_reconciled_ = false;

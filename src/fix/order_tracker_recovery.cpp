@@ -136,7 +136,15 @@ void OrderTracker::on_restated_order(const ouch::Accepted& report) {
 
 void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutcome outcome) {
   is_ready_ = outcome != RecoveryOutcome::kNotFenced;
-  if (!recovery_ || !is_ready_) {
+  if (!is_ready_) {
+    return;
+  }
+  if (!recovery_) {  // After a resume, the client library repeats only the other requests.
+    for (const std::uint64_t key : renamed_keys_) {
+      if (const std::optional<Order> order = store_.find_order(key)) {
+        output_.send_rename(*order);
+      }
+    }
     return;
   }
   Reconciliation& reconciliation = recovery_->reconciliation;
@@ -149,6 +157,7 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
 }
 
 void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
+  renamed_keys_.clear();
   const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
   const auto get_generation = [](const std::optional<ouch::ExecutionCursor>& cursor) {
     return cursor ? get_counter_generation(std::ranges::max(*cursor)) : 0;
@@ -395,7 +404,8 @@ void OrderTracker::reconcile_open_order(Order& order, const RestatedOrder& resta
   if (order.open_quantity != restated.open_quantity ||
       order.executed_quantity != restated.executed_quantity) {
     order.executed_quantity = restated.executed_quantity;
-    reduce_order(order, restated.open_quantity, "quantity_changed");
+    const bool is_requested = order.get_open_quantity_limit() == restated.open_quantity;
+    reduce_order(order, restated.open_quantity, "quantity_changed", is_requested);
   }
 }
 

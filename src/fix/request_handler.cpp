@@ -281,7 +281,7 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
                             terms.time_in_force == order.terms.time_in_force &&
                             terms.is_post_only() == order.terms.is_post_only() &&
                             entry->minimum_quantity == 0 && terms.quantity <= order.terms.quantity;
-  // A replace that changes nothing is confirmed from the store alone.
+  // Without availability, a replace is stored only if it reduces the order.
   if (const auto availability = check_availability();
       !availability &&
       (!is_reduction || terms.quantity >= order.executed_quantity + order.open_quantity)) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "wire/order_rename.h"
 #include "wire/ouch.h"
 
 namespace kestrel::fix {
@@ -171,12 +172,29 @@ Quantity Session::get_executed_quantity(const ClientOrder& order) const {
                   entry == recovery_executed_quantities_.end() ? 0 : entry->second);
 }
 
-/// The library's orders are those of the book. It keeps a cancel pending across failovers.
+/// The library's orders are those of the book.
+const ClientOrder* Session::find_live_order(const Order& order, const OrderTerms& terms) const {
+  const ClientOrder* const live_order = client_.get_orders(0).find_order(terms.order_id);
+  return live_order != nullptr &&
+                 order.matches_entry(terms, live_order->terms, live_order->order_reference)
+             ? live_order
+             : nullptr;
+}
+
+void Session::send_rename(const Order& order) {
+  const ClientOrder* const live_order = find_live_order(order, order.terms);
+  if (live_order != nullptr && tracker_.is_ready() && !order.is_mass_canceled) {
+    label_cancel(order, order.terms.order_id);
+    std::ignore = client_.send_untracked(
+        ouch::ModifyOrder{order.terms.order_id, live_order->terms.side, kRenameQuantity});
+  }
+}
+
+/// The library keeps a cancel pending across failovers.
 void Session::send_cancel(const Order& order, Quantity open_quantity) {
   for (const OrderTerms* terms : {&order.terms, &order.new_terms}) {
-    const ClientOrder* const live_order = client_.get_orders(0).find_order(terms->order_id);
-    if (live_order == nullptr ||
-        !order.matches_entry(*terms, live_order->terms, live_order->order_reference)) {
+    const ClientOrder* const live_order = find_live_order(order, *terms);
+    if (live_order == nullptr) {
       continue;
     }
     if (order.has_pending_reduction()) {  // The stored order may lack executions.

@@ -69,11 +69,15 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
   /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
   void label_cancel(const Order& order, OrderId order_id);
+  /// Returns the library's order for `terms` of `order`, or nullptr.
+  [[nodiscard]] const ClientOrder* find_live_order(const Order& order,
+                                                   const OrderTerms& terms) const;
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.
   [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
+  void send_rename(const Order& order) override;
 
   void connect(std::size_t gateway_index) override { socket_->connect(gateway_index); }
   std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_->write(bytes) : 0; }

@@ -93,20 +93,25 @@ def test_drop_copy_has_the_trading_sessions_reports_and_only_the_firms(cluster, 
     copy.expect_message(ExecType=0, ClOrdID="next", OrderQty=5)
 
 
-@pytest.mark.xfail(reason="unchanged-replace-label: the replace reaches no engine",
-                   raises=pytest.fail.Exception, strict=True)
 def test_drop_copy_has_the_client_order_id_of_an_unchanged_replace(cluster, fix_adapter, drop_copy):
     copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
     trader = fix_adapter.start_initiator().wait_for_logon()
-    trader.enter_order("original")
+    reports = [trader.enter_order("original")]
     trader.send_replace("unchanged", "original")
-    trader.expect_message(ExecType=5, ClOrdID="unchanged")
+    reports.append(trader.expect_message(ExecType=5, ClOrdID="unchanged"))
     open_session(cluster, 2).execute_order(2, side="S")
+    reports.append(trader.expect_message(ExecType="F", ClOrdID="unchanged"))
+    trader.send_replace("last", "unchanged")
+    reports.append(trader.expect_message(ExecType=5, ClOrdID="last", LeavesQty=8))
+    copies = receive_messages(copy, len(reports))
+    assert list(map(select_shared_fields, copies)) == list(map(select_shared_fields, reports))
+
+    lose_state(fix_adapter, trader)
+    run_rebuild(fix_adapter, cluster.admin_token)
+    fix_adapter.start_process()
+    trader = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
     trader.expect_message(ExecType="F", ClOrdID="unchanged")
-    while (report := copy.receive_message())["ExecType"] != "F":
-        pass
-    if report["ClOrdID"] != "unchanged":
-        pytest.fail(f"the drop copy's fill has the ClOrdID {report['ClOrdID']}")
+    trader.expect_message(ExecType="I", ClOrdID="last", LeavesQty=8)
 
 
 def test_drop_copy_sends_each_fill_once_through_failovers_and_restarts(cluster, desk, drop_copy):

@@ -35,8 +35,8 @@ Message execute_order(const RecordedEvent& event, Order& order) {
 
 /// `label` is the ClOrdID of the request that has caused `event`, if that is known.
 Message reduce_order(const RecordedEvent& event, const std::string& label, Order& order) {
-  const bool has_request =
-      !label.empty() && label != order.terms.client_order_id && event.reason == "user";
+  const bool has_request = !label.empty() && label != order.terms.client_order_id &&
+                           (event.reason == "user" || event.type == Type::kModified);
   Message fields{{Tag::kText, event.reason}};
   if (has_request) {
     fields.insert({{Tag::kClOrdId, label}, {Tag::kOrigClOrdId, order.terms.client_order_id}});
@@ -110,6 +110,10 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_event(
       std::optional<Order> stored = find_order(event, event.terms.order_id);
       order = stored && stored->is_open() ? std::move(*stored) : make_order(event);  // After a gap.
       const std::string label = std::exchange(order.cancel_client_order_id, {});
+      if (event.type == Type::kModified && label == order.terms.client_order_id && !label.empty()) {
+        orders_.save_order(order);
+        return std::nullopt;  // The adapter has repeated a rename after a failover.
+      }
       report = event.type == Type::kExecuted ? execute_order(event, order)
                                              : reduce_order(event, label, order);
     }

@@ -28,6 +28,7 @@ struct PendingRequest {
   bool is_barrier = false;         // See OrderTracker::send_barriers.
   bool is_broadcast = false;       // See OrderTracker::send_unrestated_reduction.
   bool is_buy = false;             // Set for an Enter or Replace, whose refusal has no side.
+  bool is_rename = false;          // See kRenameQuantity.
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine
@@ -230,8 +231,9 @@ class EngineLink {
   };
 
   [[gnu::noinline]] void send_label(MessageType type, AccountId account_id, OrderId order_id) {
-    if (const auto label =
-            labels_.take_label(account_id, order_id, type == MessageType::kCancelRequest)) {
+    const bool is_for_cancel =
+        type == MessageType::kCancelRequest || type == MessageType::kModifyRequest;
+    if (const auto label = labels_.take_label(account_id, order_id, is_for_cancel)) {
       channel_.send_message(*label);
     }
   }

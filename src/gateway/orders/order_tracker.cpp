@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/order_rename.h"
+
 namespace kestrel::gateway {
 namespace {
 
@@ -153,6 +155,12 @@ void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
       return;
     }
     has_effect |= reduction.side != order.get_final_side();
+    if (!has_effect && reduction.quantity == kRenameQuantity && !are_reductions_stopped_) {
+      const ModifyRequest request{
+          .side = reduction.side, .order_id = order.id, .quantity = kRenameQuantity};
+      return send_request(order.engine_id, request,
+                          {.position = reduction.position, .is_rename = true});
+    }
     order.modified_side = reduction.side;
     index_order(order);
   }
@@ -586,6 +594,10 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       report.symbol = get_symbol(order);
       has_report = message.outcome == Outcome::kRejected && !is_reduction_answer;
       order.open_quantity = is_reduction_answer ? order.open_quantity : 0;
+      if (message.outcome == Outcome::kIgnored && response.request && response.request->is_rename) {
+        report.type = ReportType::kModified;
+        has_report = true;
+      }
       break;
   }
   if (has_report) {

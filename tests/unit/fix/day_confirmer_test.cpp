@@ -20,6 +20,7 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
  protected:
   void send_report(const Message& /*report*/) override {}
   void send_cancel(const Order& /*order*/, Quantity /*open_quantity*/) override {}
+  void send_rename(const Order& /*order*/) override {}
 
   /// Starts a connection whose input through `last_early_number` precedes the Logon answer.
   void log_on(int last_early_number, bool is_reset = false) {

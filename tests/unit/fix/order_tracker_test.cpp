@@ -93,6 +93,10 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
     output_.push_back(fmt::format("cancel {} to {}", order.terms.order_id, open_quantity));
   }
 
+  void send_rename(const Order& order) override {
+    output_.push_back(fmt::format("rename {}", order.terms.order_id));
+  }
+
   std::unique_ptr<Database> database_ =
       Database::open(directory_, Database::Durability::kWrite).value();
   WallTime now_{24h};
@@ -187,6 +191,28 @@ TEST_F(OrderTrackerTest, ReductionBelowTheExecutedQuantityClosesTheOrder) {
   tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 2});
   EXPECT_THAT(collect_output(),
               ElementsAre("cancel 1 to 6", "8F a E 8/2", "cancel 1 to 0", "85 b 2 8/0"));
+}
+
+TEST_F(OrderTrackerTest, UnchangedReplaceIsRepeatedUntilAnEngineAnswers) {
+  request_reduction(10);
+  execute_order(1, 2, /*is_restated=*/false);
+  EXPECT_THAT(collect_output(), ElementsAre("rename 1", "8F a E 2/8"));
+  output_.clear();
+  tracker_.on_account_ready(0, RecoveryOutcome::kComplete);  // A resume.
+  tracker_.start_recovery({});
+  restate_order(1, 8, 2);
+  finish_recovery();
+  tracker_.on_modified({.order_id = OrderId{1}, .quantity = 8});
+  tracker_.on_modified({.order_id = OrderId{1}, .quantity = 8});
+  EXPECT_THAT(collect_output(), ElementsAre("rename 1", "rename 1", "85 b 1 2/8"));
+}
+
+TEST_F(OrderTrackerTest, SelfTradeDecrementConfirmsNoReduction) {
+  request_reduction(6);
+  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 5, .reason = CancelReason::kSelfTrade});
+  tracker_.on_modified({.order_id = OrderId{1}, .quantity = 5});
+  EXPECT_THAT(collect_output(),
+              ElementsAre("cancel 1 to 6", "8D a E 0/5", "rename 1", "85 b 0 0/5"));
 }
 
 TEST_F(OrderTrackerTest, RecoveryRepeatsOrConfirmsAReduction) {
