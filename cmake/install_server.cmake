@@ -5,7 +5,13 @@ include(GNUInstallDirs)
 install(TARGETS kestrel kestrel-fix)
 install(DIRECTORY config/ DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
-install(FILES README.md CHANGELOG.md TYPE DOC)
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
+# The manual links to these references.
+file(GLOB_RECURSE reference_paths RELATIVE ${PROJECT_SOURCE_DIR} src/README.md tools/README.md)
+foreach(path IN LISTS reference_paths ITEMS clients/README.md)
+  cmake_path(GET path PARENT_PATH directory)
+  install(FILES ${path} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${directory})
+endforeach()
 # Debian's Python searches this directory under the prefix /usr.
 install(DIRECTORY clients/python/kestrel_client DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)

@@ -11,7 +11,7 @@ reached that client's orders (sides-1, sides-4, sides-6, references-1).
 
 Each client object has a random run, and numbers its logins. The sequencer refuses a lower number of the same run, and a
 reconnect after another run. Each grant has the prior epoch, so the client knows whether another client has intervened
-before it reads the first restated order. [docs/clients.md](../docs/clients.md#other-clients) has the rules.
+before it reads the first restated order. [docs/clients.md](../clients/README.md#other-clients) has the rules.
 
 These questions were settled by reasoning and tests; the alternatives were not built.
 

@@ -41,7 +41,7 @@ kestrel bench --config exchange --rate 3e6 --duration 60 --seed 1 --threads 3 --
 | 16, 8 | 4.0 million | | 60 | | 23 to 52 ms in each of the first 43 s | 0.4 to 0.9%, after one gateway's machine slowed |
 | 2, 1, with 1 ms pacing | 0.25 million | | 60 | 7 to 9 ms | 14 to 18 ms | 0 |
 
-Only the last row is [sustained](../docs/bench.md#figures); 0.5 million at that size and 0.8 million at the next were not.
+Only the last row is [sustained](../tools/bench/README.md#figures); 0.5 million at that size and 0.8 million at the next were not.
 The first four rows are the highest rates carried for 20 s, not exact limits. No check failed. With 16 gateways, the
 generator that reads the whole stream did not finish checking in time, so those rows cover the others' accounts
 and omit the pairing of reports. At 4.0 million a second one did not finish.

@@ -130,7 +130,7 @@ Each machine was first cut off, so that nothing told its peers, and restarted af
 
 Eight of the nine faults cost no refusal. **Only two, both of the sequencer, stayed under 250 ms.** A group elects in 150 ms and a few round trips, and with 8 engines about 230 ms of orders were late. But its only
 remaining backup had 50 to 60% steal, so the backlog lasted 5 s. The rejects, at three gateways, also came while the only backup had 50% steal. They began before `gap_timeout` could
-expire, so probably a waiting cancel [ended the holds after 50 ms](../docs/architecture.md#request-order); that is not confirmed. A gateway's clients need their `silence_timeout`,
+expire, so probably a waiting cancel [ended the holds after 50 ms](../src/gateway/README.md#request-order); that is not confirmed. A gateway's clients need their `silence_timeout`,
 300 ms by default, and then a login that fences every engine.
 
 ## 999,000 accounts

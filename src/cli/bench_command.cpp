@@ -141,7 +141,7 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   command
       .add_option("--workload", arguments.workload_name,
                   "standard, hot-account, hot-instrument, cancel-heavy, deep-book, net, at-limit, "
-                  "large-books or sweeps")
+                  "large-books, huge-books or sweeps")
       ->excludes(trace);
   command.add_flag("--skip-feed", options.skips_feed,
                    "Neither receive nor check the market data feed");
