@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/feed_receiver.h"
 #include "feed/request_server.h"
 #include "feed/snapshot_server.h"
 #include "fuzz/fuzz_target.h"
@@ -7,6 +8,9 @@
 
 namespace kestrel::fuzz {
 namespace {
+
+constexpr std::uint64_t kGenesisId = 7;
+constexpr std::uint64_t kArchivedCount = 6;
 
 /// Has the sessions of days 1 and 2. The first spans two chunks. No request changes it.
 feed::TestReplica& get_replica() {
@@ -102,10 +106,134 @@ Seeds make_snapshot_seeds() {
   return {seed};
 }
 
+struct DiscardingFeedTransport final : FeedTransport {
+  void send_request(std::size_t /*server_index*/, Bytes /*request*/) override {}
+  void open_snapshot(std::size_t /*server_index*/, Bytes /*login*/) override { is_open = true; }
+  void close_snapshot() override { is_open = false; }
+
+  bool is_open = false;
+};
+
+enum class ReceiverInput : std::uint8_t { kPacket, kReply, kSnapshotData, kSnapshotClose, kCount };
+
+void check_levels(const MarketBook& book) {
+  std::uint64_t order_quantity = 0;
+  book.visit_orders([&](const BookOrder& order) { order_quantity += order.quantity; });
+  std::uint64_t level_quantity = 0;
+  for (const BookInstrument& instrument : book.get_instruments()) {
+    const auto add_level = [&](const auto& entry) { level_quantity += entry.second.quantity; };
+    std::ranges::for_each(instrument.bids, add_level);
+    std::ranges::for_each(instrument.offers, add_level);
+  }
+  KESTREL_ASSERT(level_quantity == order_quantity, "the levels have {} shares, and the orders {}",
+                 level_quantity, order_quantity);
+}
+
+/// A ReceiverInput precedes each chunk.
+void run_feed_receiver(Bytes input, FeedOptions options) {
+  DiscardingFeedTransport transport;
+  FeedListener listener;
+  FeedReceiver receiver{transport, listener, options};
+  for (MonotonicTime now{1h}; const auto selector = consume_value<std::uint8_t>(input);
+       now += 200ms) {
+    using enum ReceiverInput;
+    receiver.poll(now);
+    const ByteBuffer chunk = consume_chunk(input);
+    const auto kind = static_cast<ReceiverInput>(*selector % to_underlying(kCount));
+    if (kind == kPacket || kind == kReply) {
+      receiver.on_packet(chunk, kind == kReply, now);
+    } else if (transport.is_open && kind == kSnapshotData) {
+      receiver.on_snapshot_data(chunk, now);
+    } else if (std::exchange(transport.is_open, false)) {
+      receiver.on_snapshot_closed(now);
+    }
+  }
+  check_levels(receiver.get_book());
+}
+
+void run_feed_receivers(Bytes input) {
+  for (const bool uses_snapshots : {true, false}) {
+    run_feed_receiver(input, {.uses_snapshots = uses_snapshots});
+  }
+}
+
+/// A snapshot has the first two messages. Every message then follows in its own packet.
+Seeds make_receiver_seeds() {
+  const FeedSession session = make_feed_session(0, 1, EngineId{});
+  const std::vector<ByteBuffer> messages = make_itch_messages();
+  ByteBuffer snapshot;
+  soup::append_login_accepted(snapshot, {session});
+  for (const Bytes message : {Bytes{messages[0]}, Bytes{messages[1]}}) {
+    soup::append_packet(snapshot, soup::PacketType::kSequencedData, message);
+  }
+  soup::append_packet(snapshot, soup::PacketType::kSequencedData,
+                      to_bytes(make_end_of_snapshot(3)));
+  ByteBuffer seed;
+  append_value(seed, ReceiverInput::kSnapshotData);
+  append_chunk(seed, snapshot);
+  MarketBook book;
+  for (std::uint64_t index = 0; index < messages.size(); ++index) {
+    KESTREL_ASSERT(book.apply_message(messages[index]), "message {} contradicts the book", index);
+    ByteBuffer packet;
+    append_value(packet, MoldHeader{session, index + 1, 1});
+    append_block(packet, messages[index]);
+    append_value(seed, ReceiverInput::kPacket);
+    append_chunk(seed, packet);
+  }
+  return {seed};
+}
+
+/// The input is an archive's first segment.
+void run_feed_archive(Bytes input) {
+  Metrics metrics;
+  MemoryDisk disk;
+  disk.restore_image({{fmt::format("{:010}-{:020}.feed", 1, 1), {input.begin(), input.end()}}});
+  feed::Archive archive{disk, kGenesisId, 1 << 20, metrics};
+  archive.load_chunks({2, 1});
+  std::ignore = archive.find_hole({1, 1}, 100);
+  for (std::uint64_t number = 1; number <= kArchivedCount; ++number) {
+    if (const auto chunk = archive.read_chunk({1, number})) {
+      std::size_t count = 0;
+      KESTREL_ASSERT(std::ranges::equal(chunk->select_blocks(number, 1, UINT16_MAX, count),
+                                        feed::make_blocks(number, number + 1)),
+                     "message {} differs from the archived one", number);
+    }
+  }
+}
+
+Seeds make_archive_seeds() {
+  ByteBuffer seed;
+  for (std::uint64_t number = 1; number <= kArchivedCount; number += 2) {
+    feed::Chunk chunk{{1, number}};
+    chunk.add_blocks(feed::make_blocks(number, number + 2), 2);
+    append_bytes(seed, chunk.encode(kGenesisId));
+  }
+  return {seed};
+}
+
 }  // namespace
 
+std::vector<ByteBuffer> make_itch_messages() {
+  using namespace itch;
+  std::vector<ByteBuffer> messages;
+  const auto add_messages = [&](const auto&... values) {
+    (append_value(messages.emplace_back(), values), ...);
+  };
+  add_messages(Directory{{'R', 1}, kSymbol}, AddOrder{{'A', 1}, 1, 'B', 90, kSymbol, 100},
+               SystemEvent{{'S'}, SystemCode::kMarketOpen},
+               itch::TradingAction{{'H', 1}, kSymbol, itch::TradingState::kTrading},
+               AddOrder{{'A', 1}, 2, 'S', 50, kSymbol, 101}, OrderExecuted{{'E', 1}, 1, 5, 1},
+               OrderExecutedWithPrice{{'C', 1}, 2, 5, 2, 'N', 101},
+               CrossTrade{{'Q', 1}, 5, kSymbol, 101, 3, 'O'}, OrderCancel{{'X', 1}, 1, 5},
+               OrderReplace{{'U', 1}, 1, 3, 70, 99}, OrderDelete{{'D', 1}, 2},
+               BrokenTrade{{'B', 1}, 1});
+  return messages;
+}
+
 std::vector<Target> list_feed_targets() {
-  return {{"feed_requests", run_feed_requests, make_request_seeds},
+  return {{"feed_archive", run_feed_archive, make_archive_seeds},
+          {"feed_receiver", run_feed_receivers, make_receiver_seeds},
+          {"feed_requests", run_feed_requests, make_request_seeds},
           {"feed_snapshots", run_feed_snapshots, make_snapshot_seeds}};
 }
 

@@ -39,9 +39,9 @@ namespace fuzz {
 
 std::vector<Target> prepare_targets() {
   spdlog::set_level(spdlog::level::off);
-  std::vector<Target> targets{make_history_target(), make_session_target()};
-  for (const auto& group : {list_feed_targets(), list_file_targets(), list_node_targets(),
-                            list_text_targets(), list_wire_targets()}) {
+  std::vector<Target> targets{make_fix_target(), make_history_target(), make_session_target()};
+  for (const auto& group : {list_codec_targets(), list_feed_targets(), list_file_targets(),
+                            list_node_targets(), list_text_targets(), list_wire_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

@@ -19,11 +19,13 @@ struct Target {
   std::function<Seeds()> make_seeds;  // Uses the production encoders, so seeds are never stale.
 };
 
+[[nodiscard]] std::vector<Target> list_codec_targets();
 [[nodiscard]] std::vector<Target> list_feed_targets();
 [[nodiscard]] std::vector<Target> list_file_targets();
 [[nodiscard]] std::vector<Target> list_node_targets();
 [[nodiscard]] std::vector<Target> list_text_targets();
 [[nodiscard]] std::vector<Target> list_wire_targets();
+[[nodiscard]] Target make_fix_target();
 [[nodiscard]] Target make_history_target();
 [[nodiscard]] Target make_session_target();
 /// Returns all targets, and turns logging off.
@@ -51,5 +53,8 @@ inline constexpr Password kPassword = *pad_text<Password>("SECRET");
 /// Returns one instrument with the band 90 to 110, and a login for each of accounts 1 to
 /// `account_count`. The password key is zero.
 [[nodiscard]] Genesis make_genesis(std::uint32_t account_count);
+
+/// Returns one message of each type that changes a book. An empty book accepts them in this order.
+[[nodiscard]] std::vector<ByteBuffer> make_itch_messages();
 
 }  // namespace kestrel::fuzz

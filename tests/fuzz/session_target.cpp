@@ -1,6 +1,8 @@
 #include <deque>
 
 #include "fuzz/cluster_target.h"
+#include "wire/numbered_login.h"
+#include "wire/order_label.h"
 
 namespace kestrel::fuzz {
 namespace {
@@ -197,6 +199,35 @@ ouch::EnterOrder make_order(std::uint32_t order_id, Side side, Quantity quantity
   return {OrderId{order_id}, side, quantity, kSymbol, 100};
 }
 
+ByteBuffer make_login_seed(const soup::LoginRequest& request) {
+  ByteBuffer login;
+  soup::append_login_request(login, request);
+  return SeedBuilder{}
+      .add_step(Action::kConnect, 0, 0)
+      .add_step(Action::kSendBytes, 0, 15, login)
+      .get_seed();
+}
+
+/// Has a labeled post-only order, a minimum quantity, a market order, an auction order and a
+/// position query.
+ByteBuffer make_order_type_seed() {
+  ByteBuffer label;
+  soup::append_debug(label, soup::encode_label({.order_id = OrderId{1}, .text = "LABEL"}));
+  std::array orders{make_order(1, Side::kBuy, 20), make_order(2, Side::kSell, 5),
+                    make_order(3, Side::kSell, 5), make_order(4, Side::kBuy, 5)};
+  orders[0].post_only = ouch::kPostOnly;
+  orders[1].time_in_force = orders[2].time_in_force = TimeInForce::kImmediateOrCancel;
+  orders[1].minimum_quantity = 2;
+  orders[2].price = ouch::kMarketPrice;
+  orders[3].cross = 'C';
+  return SeedBuilder{}
+      .add_step(Action::kSendBytes, 0, 15, label)
+      .add_requests(orders[0], orders[1], orders[2], orders[3],
+                    ouch::AccountQuery{.position_symbol = kSymbol},
+                    ouch::AccountQuery{.is_restated = true, .reports_breaks = true})
+      .get_seed();
+}
+
 /// Each seed trades, applies one disturbance, and sends each request type during and after it.
 Seeds make_gateway_session_seeds() {
   using enum Action;
@@ -220,13 +251,13 @@ Seeds make_gateway_session_seeds() {
         .add_requests(make_order(7, Side::kBuy, 1));
     seeds.push_back(builder.get_seed());
   }
-  ByteBuffer login;
-  soup::append_login_request(
-      login, {*pad_text<Username>(std::to_string(kInputsPerCluster + 1)), kPassword});
   seeds.push_back(
       SeedBuilder{}.add_step(kSendBytes, 0, 15, make_requests()).add_step(kDisconnect).get_seed());
-  seeds.push_back(
-      SeedBuilder{}.add_step(kConnect, 0, 0).add_step(kSendBytes, 0, 15, login).get_seed());
+  seeds.push_back(make_order_type_seed());
+  soup::LoginRequest request{*pad_text<Username>(std::to_string(kInputsPerCluster + 1)), kPassword};
+  seeds.push_back(make_login_seed(request));
+  soup::encode_numbered_login({.run = 1, .number = 1}, request);
+  seeds.push_back(make_login_seed(request));
   return seeds;
 }
 

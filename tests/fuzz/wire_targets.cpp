@@ -60,6 +60,9 @@ Seeds make_client_report_seeds() {
                  ouch::Replaced{0, OrderId{1}, OrderId{2}, Side::kBuy, 8});
   append_reports(seed, ouch::Executed{0, OrderId{2}, 1}, ouch::Canceled{0, OrderId{2}, 1},
                  ouch::Rejected{0, OrderId{3}}, ouch::MassCancelResponse{});
+  append_reports(seed, ouch::BrokenTrade{.order_id = OrderId{2}, .broken_quantity = 1},
+                 ouch::TradingStatus{0, kSymbol, ouch::TradingState::kCall, 'O'},
+                 ouch::TradingStatus{});
   append_chunk(seed, {});
   append_chunk(seed, rejected);
   append_chunk(seed, accepted);
