@@ -359,6 +359,7 @@ MUTATIONS = {
     "answered_action_is_audited": lambda events: change_events(events, "audit_record", outcomes=[]),
     "order_export_has_every_report order_export_has_no_hole":
         lambda events: erase_order_rows(events, "accepted"),
+    "order_export_has_every_report": lambda events: erase_order_rows(events, "canceled"),
     "order_export_equals_trade_export": lambda events: erase_order_rows(events, "executed"),
     "account_was_probed": lambda events: change_events(events, "probe", type="ignored"),
 }

@@ -8,7 +8,7 @@ import pytest
 from support.cluster import kill_nodes, run_kestrel
 from support.hosts import Hosts
 from support.risk_desk import RiskDesk
-from support.session import BALANCE, FULL_QUANTITY, PRICE, open_session
+from support.session import BALANCE, FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.trader import BackgroundLoad
 from support.waiting import wait_until
 
@@ -59,12 +59,22 @@ def test_backup_of_a_stopped_cluster_fails_on_a_corrupt_journal(start_exchange, 
     cluster = start_exchange(*SMALL_JOURNALS)
     first_segments = [min(node.data_directory.glob("log-*"))
                       for node in cluster.get_nodes("sequencer")]
-    trade_and_wait(cluster, 8000, 8000)
-    RiskDesk(cluster).fetch_json(DEPOSIT)
+    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    report_count = 0
+
+    # A trim needs two checkpoints after the segment, and only new entries start one.
+    def trade_until_trimmed():
+        nonlocal report_count
+        session.fill_sequencer_log(8000)
+        report_count += 8000
+        return not any(path.exists() for path in first_segments)
+
     # Otherwise the log could rebuild the corrupt events.
-    wait_until(lambda: not any(path.exists() for path in first_segments), "trimmed logs")
+    wait_until(trade_until_trimmed, "trimmed logs")
+    session.wait_for_exposure(filled=report_count * PRICE)
+    RiskDesk(cluster).fetch_json(DEPOSIT)
     cluster.run_command("down")
-    assert "sequence 8002" in cluster.run_command("backup", tmp_path / "intact")
+    assert f"sequence {report_count + 2}." in cluster.run_command("backup", tmp_path / "intact")
     for node in cluster.get_nodes("sequencer"):
         with open(min(node.data_directory.glob("trades.v2*")), "r+b") as file:
             file.seek(200)

@@ -1,5 +1,7 @@
 """Tests `trades break`, through commands, OUCH, the Python library, FIX and the feed."""
 
+import functools
+
 import pytest
 
 from kestrel_client import (
@@ -11,11 +13,14 @@ from support.feed import describe_messages, fetch_feeds, request_session
 from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import (
-    FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, get_credentials, open_session, send_login,
+    FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, get_credentials, send_login,
 )
+from support.session import open_session as open_any_session
 from support.waiting import TIMEOUT_SECONDS, wait_for_value
 
 REASON = ("--reason", "erroneous price")
+
+open_session = functools.partial(open_any_session, reports_breaks=True)
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """A raw OUCH connection with no failover, validation or heartbeats."""
 
 import collections
+import itertools
 import socket
 
 from kestrel_client import ouch, parse_price, soup
@@ -73,9 +74,12 @@ class RawSession:
         if self.position.sequence_number == 1:
             self.expect_report(SystemEvent, code="S")
 
-    def receive_restatement(self):
-        """Wait until the first account is active, and record its open orders."""
-        self.send_requests(AccountQuery(is_restated=True, reports_breaks=True))
+    def receive_restatement(self, reports_breaks=False):
+        """Wait until the first account is active, and record its open orders.
+
+        Without `reports_breaks`, the query is that of release 0.3.1, and a break ends the session.
+        """
+        self.send_requests(AccountQuery(is_restated=True, reports_breaks=reports_breaks))
         while isinstance(report := self.receive_report(), Accepted):
             assert report.is_restated and report.order_id not in self.restated_orders
             self.restated_orders[report.order_id] = report.quantity
@@ -108,10 +112,15 @@ class RawSession:
     def expect_order_reject(self, reason, quantity=1, **fields):
         self.expect_report(Rejected, order_id=self.send_order(quantity, **fields), reason=reason)
 
-    def generate_trade_reports(self, report_count, symbol=SYMBOLS[0], batch_size=1000):
-        """Self-trade an even `report_count` of reports, each of which adds PRICE to `filled`."""
-        for first_index in range(0, report_count // 2, batch_size):
-            match_count = min(batch_size, report_count // 2 - first_index)
+    def generate_trade_reports(self, report_count, symbol=SYMBOLS[0], batch_sizes=(1000,)):
+        """Self-trade an even `report_count` of reports, each of which adds PRICE to `filled`.
+
+        The number of matches of each sweep cycles through `batch_sizes`.
+        """
+        remaining_count = report_count // 2
+        batch_size_cycle = itertools.cycle(batch_sizes)
+        while match_count := min(next(batch_size_cycle), remaining_count):
+            remaining_count -= match_count
             self.send_requests(*(self.make_order(1, "B", symbol) for _ in range(match_count)),
                                self.make_order(match_count, "S", symbol))
             report_types = collections.Counter(
@@ -119,8 +128,11 @@ class RawSession:
             assert report_types == {Accepted.TYPE: match_count + 1, Executed.TYPE: 2 * match_count}
 
     def fill_sequencer_log(self, report_count, symbol=SYMBOLS[0]):
-        """As generate_trade_reports, in batches too small to pack: 28 bytes of log a report."""
-        self.generate_trade_reports(report_count, symbol, batch_size=7)
+        """As generate_trade_reports, with about 26 bytes of log a report.
+
+        The first of every eight sweeps is packed, as on a busy cluster. The others are too small.
+        """
+        self.generate_trade_reports(report_count, symbol, batch_sizes=(8, *7 * [7]))
 
     def query_balance(self, account_index=0):
         self.send_requests(AccountQuery(is_balance_query=True, account_index=account_index))
@@ -149,11 +161,11 @@ def send_login(cluster, login=1, gateway_index=0, position=soup.SessionPosition(
     return session
 
 
-def open_session(cluster, login=1, gateway_index=0, is_market_closed=False):
+def open_session(cluster, login=1, gateway_index=0, is_market_closed=False, reports_breaks=False):
     """Return a new session whose first account is active."""
     session = send_login(cluster, login, gateway_index)
     session.expect_login()
     if is_market_closed:
         session.expect_report(SystemEvent, code="E")
-    session.receive_restatement()
+    session.receive_restatement(reports_breaks)
     return session

@@ -107,8 +107,9 @@ TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
   reset_retransmitted_counts();
   servers_[1].reset();
   servers_[2].reset();
-  measure_repair();
-  ASSERT_TRUE(run_until_current(250ms));  // No backup pushes to the account services either.
+  EXPECT_LT(measure_repair(), 10ms);
+  // No backup pushes to the account services either. They fetch after two push timeouts at most.
+  ASSERT_TRUE(run_until_current(is_partitioned() ? 2 * 100ms : 0ms));
   run_for(RetryTimer::kMaxTimeout);
   const std::size_t service_count = is_partitioned() ? config_.account_service_count : 0;
   EXPECT_EQ(get_retransmitted_count(leader_index_), get_fetched_count(100) + 100 * service_count);
