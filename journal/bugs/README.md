@@ -5,8 +5,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [applied-repeat-is-refused](applied-repeat-is-refused.md): the repeat of an applied import or new password can exit with 1
-- [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
 - [K21](K21.md): one large account's login stalls other accounts at its engines
@@ -53,6 +51,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [ancestors-1](ancestors-1.md): stopping the FIX adapter rejects a held, resent mass cancel
 - [ancestors-2](ancestors-2.md): the FIX adapter does not pursue a held size reduction after a close
 - [ancestors-3](ancestors-3.md): the runbook's order of lost actions can make a confirmed deposit fail
+- [applied-repeat-is-refused](applied-repeat-is-refused.md): the repeat of an applied import or new password can exit with 1
 - [archives-2](archives-2.md): a Python client in a worker thread undid a change of a signal's action
 - [archives-3](archives-3.md): a new generation dropped request ids beyond 8 million chosen ones
 - [archives-4](archives-4.md): the runbook's reinstatement expired the ids of old lost actions
@@ -69,6 +68,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [band-cancel-reason](band-cancel-reason.md): a cancel by a new price band had the reason of a balance reservation
 - [bench-slow-heartbeats](bench-slow-heartbeats.md): the load's idle sessions failed over between two heartbeats
 - [bounded-time-overflow](bounded-time-overflow.md): a faulty replica's log time overflowed a later addition
+- [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order

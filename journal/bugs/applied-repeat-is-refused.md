@@ -1,6 +1,6 @@
 # applied-repeat-is-refused: the repeat of an applied import or new password can exit with 1
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -12,6 +12,11 @@ Symptom: Exit code 1 means that nothing changed, but two repeats of an applied a
 Cause: The admin node checks those cells against the current state, before the sequencer looks the id up. The request's hash covers the
 password's hash, which depends on the key.
 
-Proposed fix: Look the id up before the state is checked, and try each accepted key as a variant of the request.
+Fix: A request can ask only for its id's outcome (`is_repeat_only`), and the sequencer stores nothing if the id is new. After a conflict, the
+admin node sends that form of the import without the check of the state, and of each secret under every accepted key. The control cells are
+hashed, so a file that differs in one is still a conflict. Once the old key is retired, its password is void, and the repeat fails because it
+cannot return a valid one.
 
-Test: `test_repeat_of_an_applied_import_ignores_a_later_reinstatement` in tests/cluster/test_bulk_changes.py is an expected failure. The second case has none.
+Test: `test_repeat_of_an_applied_import_ignores_a_later_reinstatement`, `test_repeat_returns_its_secret_after_password_key_has_changed`.
+
+Cost: A true conflict takes up to two round trips to the sequencer for each accepted key.

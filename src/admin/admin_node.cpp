@@ -29,7 +29,8 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
     if (!has_capacity(batch.front())) {
       return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
     }
-    pending_requests_[request_id] = {.batch_hash = batch_hash, .send_time = poll_time_};
+    pending_requests_[request_id] = {
+        .batch_hash = batch_hash, .is_repeat_only = key.is_repeat_only, .send_time = poll_time_};
     ++uncommitted_count_;
     for (const AuditRowPart& part : split_audit_row(key.get_row_key(), audit_row)) {
       channel_.send_message(part);
@@ -37,6 +38,10 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
     send_batch(key, batch);
   }
   PendingRequest& request = pending_requests_[request_id];
+  // The reply to that request does not show whether the id is in use.
+  if (request.is_repeat_only && (!key.is_repeat_only || request.batch_hash != batch_hash)) {
+    return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
+  }
   if (request.batch_hash != batch_hash) {
     return on_reply({.status = RequestStatus::kRequestIdConflict, .request_id = request_id});
   }
@@ -120,6 +125,7 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.request_hour = key.hour;
     request.is_date_recent = key.is_date_recent;
     request.attempt_id = key.attempt_id;
+    request.is_repeat_only = key.is_repeat_only;
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
     if (batch.size() == 1 || (remaining_count == 0 && key.issue_time != LogTime::max())) {

@@ -62,6 +62,7 @@ class AdminNode final : public Node {
   /// A reply names only its id, so all attempts with one id share an entry.
   struct PendingRequest {
     std::uint64_t batch_hash = 0;
+    bool is_repeat_only = false;
     std::vector<Attempt> attempts;
     MonotonicTime send_time;
     bool is_resent = false;

@@ -86,7 +86,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
     node->set_clock([clock = LoopClock{}]() mutable { return clock.read(); });
     history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
     if (node->get_replica().check_directory()) {
-      auto service = record::RecordService::start(runtime, **disk, node->get_replica());
+      auto service = record::RecordService::start(runtime, **disk, *node);
       KESTREL_RETURN_IF_ERROR(service);
       record_service = std::move(*service);
     }

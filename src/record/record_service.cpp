@@ -102,16 +102,16 @@ class HttpPeer final : public RecordPeer {
 
 }  // namespace
 
-RecordService::RecordService(NodeRuntime& runtime, Replica& replica)
+RecordService::RecordService(NodeRuntime& runtime, EngineNode& node)
     : runtime_{runtime},
-      replica_{replica},
+      node_{node},
       store_{std::make_shared<RecordStore>(runtime.get_deployment(), runtime.get_node_config(),
                                            runtime.get_context().genesis,
                                            runtime.get_context().metrics)} {}
 
 Result<std::unique_ptr<RecordService>> RecordService::start(NodeRuntime& runtime, Disk& disk,
-                                                            Replica& replica) {
-  std::unique_ptr<RecordService> service{new RecordService{runtime, replica}};
+                                                            EngineNode& node) {
+  std::unique_ptr<RecordService> service{new RecordService{runtime, node}};
   service->store_->enforce_limit();
   disk.set_retire_handler(std::bind_front(&RecordStore::retain_file, service->store_));
   service->add_routes(runtime.get_http_router());
@@ -163,12 +163,15 @@ Result<RecordStatus> RecordService::fetch_status(bool should_confirm_leader) {
     if (!replica_.is_open() || replica_.has_failed()) {
       return;
     }
+    const MessageQueue& reports = node_.get_sequencer_queue();
     // Until a truncation is synced, the files may have entries that were never committed.
     status = {.readable_index = std::min(replica_.get_applied_index(),
                                          replica_.get_log().get_store().get_synced_cursor().index),
+              .reports = {reports.get_end_count(), reports.get_begin_count()},
               .is_serving = replica_.is_serving(),
               .is_leader = replica_.is_leader(),
-              .is_responder = replica_.is_responder()};
+              .is_responder = replica_.is_responder(),
+              .has_unfinished_command = node_.get_engine().has_unfinished_command()};
     if (replica_.is_serving() && should_confirm_leader) {
       const ClockReading now = read_clocks();
       replica_.request_heartbeat(now);

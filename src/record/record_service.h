@@ -3,9 +3,9 @@
 #include <condition_variable>
 #include <thread>
 
+#include "engine/engine_node.h"
 #include "io/node_runtime.h"
 #include "record/record_reader.h"
-#include "replication/replica.h"
 
 namespace kestrel::record {
 
@@ -14,12 +14,12 @@ namespace kestrel::record {
 /// one short task.
 class RecordService {
  public:
-  /// Call it before NodeRuntime::run. `replica` uses `disk`.
+  /// Call it before NodeRuntime::run. `node` uses `disk`.
   [[nodiscard]] static Result<std::unique_ptr<RecordService>> start(NodeRuntime& runtime,
-                                                                    Disk& disk, Replica& replica);
+                                                                    Disk& disk, EngineNode& node);
 
  private:
-  RecordService(NodeRuntime& runtime, Replica& replica);
+  RecordService(NodeRuntime& runtime, EngineNode& node);
 
   void add_routes(HttpRouter& router);
   /// Fails unless the replica's files are usable.
@@ -37,7 +37,8 @@ class RecordService {
   void repair_from_peers(const std::stop_token& stop_token);
 
   NodeRuntime& runtime_;
-  Replica& replica_;
+  EngineNode& node_;
+  Replica& replica_ = node_.get_replica();
   const std::shared_ptr<RecordStore> store_;  // Shared with the Disk, which outlives the service.
 
   std::mutex reader_mutex_;

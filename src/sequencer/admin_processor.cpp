@@ -369,6 +369,8 @@ void AdminProcessor::admit_request() {
     refuse_active_request(kOperatorRevoked);
   } else if (answer_duplicate(active_->peer, active_->outcome)) {
     end_active_request();
+  } else if (active_->batch[0].is_repeat_only) {
+    refuse_active_request(kRequestIdConflict);
   } else if (const RequestStatus status = check_admission(); status != kOk) {
     refuse_active_request(status);
   } else if (active_->batch.size() > kMaxAdminBatchSize) {

@@ -69,14 +69,22 @@ struct OrderEvent {
   OrderLabel label;  // Of kLabeled.
 };
 
+/// An engine's messages to the sequencer, as of its applied entries.
+struct ReportProgress {
+  std::uint64_t queued_count = 0;
+  std::uint64_t sequenced_count = 0;  // Those that the sequencer has committed.
+};
+
 struct RecordStatus {
   /// The replica's files have the committed entries through this index.
   std::uint64_t readable_index = 0;
   LeaderProgress leader;
+  ReportProgress reports;
   Flag is_serving = false;
   Flag is_leader = false;
   Flag is_responder = false;
-  std::array<std::uint8_t, 5> padding{};
+  Flag has_unfinished_command = false;  // `reports` then lacks a part of the last applied entry.
+  std::array<std::uint8_t, 4> padding{};
 };
 
 inline constexpr std::uint64_t kNoLastIndex = UINT64_MAX;

@@ -233,7 +233,11 @@ struct AdminRequest {
   ImportMode import_mode{};  // Equal in all requests of a batch, as is `is_dry_run`.
   Flag is_dry_run = false;   // Of an import: changes nothing, and stores no outcome.
   Removal removal{};
-  std::array<std::uint8_t, 9> reserved{};  // The sequencer refuses any value but 0.
+  /// Only asks for the id's outcome. A new id gets kRequestIdConflict, and stays unused. Not
+  /// hashed.
+  Flag is_repeat_only = false;
+  std::uint32_t precondition_hash = 0;     // Of what the sender has checked. It is only hashed.
+  std::array<std::uint8_t, 4> reserved{};  // The sequencer refuses any value but 0.
   RequestedEvent event;
   // CompletedRequest::request_hash covers no field below, as in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
@@ -250,6 +254,7 @@ static_assert(sizeof(AdminRequest) == 96, "stored logs and checkpoints have this
 [[nodiscard]] inline auto get_hashed_bytes(AdminRequest request) {
   request.request_hour = {};
   request.operator_id = {};
+  request.is_repeat_only = false;
   if (request.event.type == EventType::kBreakOrdered) {  // A later day has no terms for the match.
     request.event = make_event(request.event.type, request.event.account_id,
                                request.event.get_body<MatchNumber>());

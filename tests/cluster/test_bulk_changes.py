@@ -183,7 +183,6 @@ def test_delayed_unbinding_does_not_undo_a_later_binding(desk, write_file):
     assert desk.fetch_json("login show U00001")["account_ids"] == [2, 3, 4]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/applied-repeat-is-refused.md")
 def test_repeat_of_an_applied_import_ignores_a_later_reinstatement(desk, write_file):
     desk.run_command("account kill 1")
     path = write_file("account_id,balance,killed\n1,5,true\n")
@@ -191,6 +190,8 @@ def test_repeat_of_an_applied_import_ignores_a_later_reinstatement(desk, write_f
     desk.run_command(command)
     desk.run_command("account reinstate 1")
     assert desk.fetch_json(command)["duplicate"]
+    path.write_text("account_id,balance,restricted_symbols\n1,5,OTHER\n")
+    desk.expect_refusal("request_id_conflict", command)
 
 
 def test_repeated_import_waits_for_the_engine_that_the_first_awaits(cluster, desk, write_file):

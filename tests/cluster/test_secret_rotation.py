@@ -1,5 +1,7 @@
 """Tests the replacement of each secret on a running cluster, and the nodes' own token."""
 
+import uuid
+
 import pytest
 
 from kestrel_client import soup
@@ -63,6 +65,21 @@ def test_password_key_rotation_keeps_only_the_passwords_and_tokens_that_were_res
     start_new_generation(cluster)
     open_session(cluster).enter_order(1)
     operator.run_command("day show")
+
+
+def test_repeat_returns_its_secret_after_password_key_has_changed(cluster, desk, tmp_path):
+    path = tmp_path / "accounts.csv"
+    path.write_text("account_id,balance,logins\n900,5,BULK\n")
+    commands = {f"{command} --request-id {uuid.uuid4()}": key for command, key in [
+        ("login reset-password U00001", "password"),
+        ("operator create anna --role viewer", "token"),
+        (f"account import {path}", "created_logins")]}
+    secrets = [desk.fetch_json(command)[key] for command, key in commands.items()]
+    assert all(secrets)
+    for step in ("add", "activate"):
+        take_step(cluster, "password_key", step)
+    results = [(desk.fetch_json(command), key) for command, key in commands.items()]
+    assert [result[key] for result, key in results if result["duplicate"]] == secrets
 
 
 def test_step_is_refused_out_of_order_or_before_every_node_has_the_last(cluster):

@@ -102,17 +102,26 @@ def test_only_a_match_of_the_current_day_can_be_broken(cluster, desk):
     assert fetch_filled(desk, 1) == "0.0000"
 
 
-@pytest.mark.xfail(reason="break-before-sequence: the search covers only the trade stream",
-                   raises=pytest.fail.Exception, strict=True)
-def test_break_of_a_match_that_the_sequencer_lacks_is_not_refused(start_exchange):
-    cluster = start_exchange()
+def test_break_of_a_match_that_the_sequencer_lacks_is_not_refused(cluster, desk):
     buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
     cluster.set_fault_rules("sequencer", {"kinds": ["channel"], "sources": ["engine"], "drop": 1})
     match_number = make_trade(buyer, seller, 1)
-    with RiskDesk(cluster).start_command("trades break --timeout=2 --json", match_number,
-                                         *REASON) as command:
-        if "unknown_match" in command.stdout.read():
-            pytest.fail(f"match {match_number} was refused after its Executed report")
+    result = desk.run_command("trades break --timeout=2 --json --request-id early", match_number,
+                              *REASON, expected_exit_code=2)
+    assert "unknown_match" not in result.stdout
+    cluster.set_fault_rules("sequencer")
+    break_trade(desk, match_number, "--request-id", "early")
+    assert buyer.expect_report(BrokenTrade).match_number == match_number
+
+
+def test_repeated_break_of_an_earlier_day_needs_no_engine(cluster, desk):
+    match_number = make_trade(open_session(cluster), open_session(cluster, 2, 1), 1)
+    break_trade(desk, match_number, "--request-id", "first-day")
+    desk.apply_action("day end --day-number 1")
+    desk.apply_action("day start --day-number 2")
+    kill_nodes(cluster.get_nodes("engine"))
+    assert desk.fetch_json("trades break --request-id first-day", match_number,
+                           *REASON)["duplicate"]
 
 
 def test_every_match_is_found_among_those_of_another_engine(cluster, desk):

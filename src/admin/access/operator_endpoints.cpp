@@ -2,6 +2,7 @@
 
 #include "admin/access/access_control.h"
 #include "admin/access/operator_token.h"
+#include "admin/actions/login_password.h"
 #include "io/http_client.h"
 
 namespace kestrel::admin {
@@ -22,8 +23,12 @@ ApiResult<Json> submit_new_token(Call& call, Operator change, bool is_new) {
                           "hexadecimal digits or a UUID");
   }
   const auto& name = call.get_value<OperatorName>("name");
-  const std::string token = derive_operator_token(
-      call.get_cluster().get_initial_deployment().cluster.password_key, name, request_id);
+  const std::vector<SecretKey> keys = list_accepted_keys(call);
+  const std::size_t key_index = call.select_variant(keys.size());
+  if (key_index > 0) {
+    call.restrict_to_repeat();
+  }
+  const std::string token = derive_operator_token(keys[key_index], name, request_id);
   change.token_hash = hash_token(token);
   return submit_change(call, change, is_new).map([&](Json result) {
     result.update(Json{{"name", trim_text(name)}, {"token", token}});

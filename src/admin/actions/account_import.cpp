@@ -1,10 +1,19 @@
 #include "admin/actions/import_plan.h"
+#include "admin/actions/login_password.h"
 #include "admin/api/handlers.h"
 
 namespace kestrel::admin {
 
 ApiResult<Json> import_accounts(Call& call) {
-  const auto result = ImportPlan::create(call);
+  // The variants are a new import, its repeat under each key, and the batch of an earlier release,
+  // which has no ImportMode.
+  const std::vector<SecretKey> keys = list_accepted_keys(call);
+  const bool is_dry_run = call.find_value<bool>("dry_run").value_or(false);
+  const std::size_t variant_index = is_dry_run ? 0 : call.select_variant(keys.size() + 2);
+  const bool is_repeat = variant_index > 0;
+  const bool is_of_earlier_release = variant_index > keys.size();
+  const auto result = ImportPlan::create(
+      call, keys[is_repeat && !is_of_earlier_release ? variant_index - 1 : 0], is_repeat);
   KESTREL_RETURN_IF_ERROR(result);
   const std::shared_ptr<const ImportPlan> plan = *result;
   if (plan->has_logins() && !plan->get_batch().front().is_dry_run) {
@@ -19,8 +28,10 @@ ApiResult<Json> import_accounts(Call& call) {
   }
   call.set_result_handler(std::bind_front(&ImportPlan::apply_findings, plan));
   std::vector<AdminRequest> batch = plan->get_batch();
-  // An earlier release may have applied this request id, with a batch that has no ImportMode.
-  if (!batch.front().is_dry_run && call.select_variant(2) == 1) {
+  if (is_repeat) {
+    call.restrict_to_repeat();
+  }
+  if (is_of_earlier_release && !batch.front().is_dry_run) {
     for (AdminRequest& request : batch) {
       request = {.event = request.event};
     }

@@ -109,9 +109,11 @@ bool ActionAttempt::check_reply() {
     run_handler();
     if (result_) {
       set_attempt_identity(record_, key_, submission_.batch);
-      send_submission();
-      return false;
+      begin_submission();
+    } else {
+      record_outcome();
     }
+    return true;
   } else if (reply && reply->status != RequestStatus::kUnavailable) {
     result_ = tl::unexpected{submission_.describe_refusal(*reply)};
   } else if (has_timed_out() || (read_clocks().monotonic >= report_time_ &&
@@ -184,6 +186,7 @@ void ActionAttempt::begin_submission() {
 
 void ActionAttempt::send_submission() {
   const std::string audit_row = endpoint_.is_kill_switch() ? format_json(record_) : "";
+  key_.is_repeat_only = submission_.is_repeat_only;
   reply_ = call_->get_cluster().submit_batch(key_, submission_.batch, audit_row);
   if (!audit_row.empty()) {
     audit_.release_row_when_synced(key_.get_row_key(), file_size_);

@@ -1,5 +1,6 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
+#include "admin/queries/engine_record.h"
 #include "admin/queries/match_search.h"
 #include "stream/client/range_fetcher.h"
 
@@ -53,17 +54,37 @@ ApiResult<BreakOrder> fetch_break_order(Call& call, MatchNumber match_number) {
   return BreakOrder{.match_number = match_number};
 }
 
+/// An engine reports an execution to its clients without waiting for the sequencer.
+ApiResult<> wait_for_match(const Call& call, MatchNumber match_number) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  const EngineId engine_id = get_engine_id(match_number);
+  if (get_generation(Sequence{to_underlying(match_number)}) !=
+          call.get_cluster().get_genesis().generation ||
+      deployment->find_node(make_engine_node(engine_id)) == nullptr) {
+    return {};
+  }
+  return EngineRecord{*deployment, engine_id}.wait_for_sequenced_trades();
+}
+
 }  // namespace
 
-// The sequencer decides even for an unknown match, because the request may repeat an earlier day's.
+// A request for a match that the stream lacks may repeat an earlier day's, which needs no engine.
+// Only the second variant, which has waited for the engine's trades, can be refused as unknown.
 ApiResult<Json> break_trade(Call& call) {
   const auto match_number = call.get_value<MatchNumber>("match_number");
   if (!call.find_value<std::string>("reason")) {
     return make_api_error(kInvalidArgument,
                           "expected reason (--reason TEXT), for the audit record");
   }
+  const bool is_first_variant = call.select_variant(2) == 0;
+  if (!is_first_variant) {
+    KESTREL_RETURN_IF_ERROR(wait_for_match(call, match_number));
+  }
   const auto order = fetch_break_order(call, match_number);
   KESTREL_RETURN_IF_ERROR(order);
+  if (is_first_variant && order->quantity == 0) {
+    call.restrict_to_repeat();
+  }
   return call.submit_request({.event = make_event(EventType::kBreakOrdered, kNoAccount, *order)},
                              fmt::format("match {}", match_number));
 }

@@ -1,6 +1,7 @@
 #include "admin/actions/import_plan.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
@@ -22,24 +23,36 @@ std::string fold_case(const FirmName& name) {
   return boost::to_upper_copy(std::string{trim_text(name)});
 }
 
-PasswordHash hash_new_password(const Call& call, const Username& username) {
-  return hash_password(call.get_cluster().get_initial_deployment().cluster.password_key, username,
-                       derive_password(call, username));
+bool has_control(const AccountRow& row) {
+  return row.kill_column != nullptr || !row.restricted_symbols.empty();
+}
+
+/// No request has these cells, but a file that differs in one is not a repeat.
+std::uint32_t hash_controls(std::span<const AccountRow> rows) {
+  std::string text;
+  for (const AccountRow& row : rows | std::views::filter(has_control)) {
+    text += fmt::format("{} {} {}\n", row.id, row.kill_column != nullptr, row.restricted_symbols);
+  }
+  return text.empty() ? 0 : XXH32(text.data(), text.size(), 0);
 }
 
 }  // namespace
 
-ImportPlan::ImportPlan(const Call& call)
+ImportPlan::ImportPlan(const Call& call, const SecretKey& password_key)
     : file_name_{call.get_value<std::string>("file")},
+      password_key_{password_key},
       mode_{call.find_value<bool>("update").value_or(false) ? ImportMode::kUpdate
                                                             : ImportMode::kCreate},
       is_dry_run_{call.find_value<bool>("dry_run").value_or(false)} {}
 
 // The firms come first and the logins last, because the sequencer takes the requests in order.
-ApiResult<std::shared_ptr<ImportPlan>> ImportPlan::create(Call& call) {
-  std::shared_ptr<ImportPlan> plan{new ImportPlan{call}};
+ApiResult<std::shared_ptr<ImportPlan>> ImportPlan::create(Call& call, const SecretKey& password_key,
+                                                          bool is_repeat) {
+  std::shared_ptr<ImportPlan> plan{new ImportPlan{call, password_key}};
   KESTREL_RETURN_IF_ERROR(plan->read_rows(call));
-  KESTREL_RETURN_IF_ERROR(plan->check_against_state(call));
+  if (!is_repeat) {
+    KESTREL_RETURN_IF_ERROR(plan->check_against_state(call));
+  }
   plan->add_firms();
   for (const AccountRow& row : plan->rows_) {
     plan->add_account(row);
@@ -53,6 +66,7 @@ ApiResult<std::shared_ptr<ImportPlan>> ImportPlan::create(Call& call) {
     KESTREL_RETURN_IF_ERROR(plan->apply_findings(Json::object(), {}));
     return make_api_error(kInvalidArgument, "{} contains no accounts", plan->file_name_);
   }
+  plan->batch_.front().precondition_hash = hash_controls(plan->rows_);
   return plan;
 }
 
@@ -105,7 +119,7 @@ ApiResult<> ImportPlan::add_passwords(Call& call, Json& result) const {
       const auto credential = request.event.get_body<Credential>();
       if (data.find_login(credential.username)->credential.password_hash ==
           credential.password_hash) {
-        const Password password = derive_password(call, credential.username);
+        const Password password = derive_password(call, password_key_, credential.username);
         rows.push_back(
             {{"username", trim_text(credential.username)}, {"password", trim_text(password)}});
       }
@@ -141,9 +155,6 @@ ApiResult<> ImportPlan::read_rows(const Call& call) {
 
 // A control that a file cannot set must be in effect already, so that the import does not drop it.
 ApiResult<> ImportPlan::check_against_state(Call& call) {
-  const auto has_control = [](const AccountRow& row) {
-    return row.kill_column != nullptr || !row.restricted_symbols.empty();
-  };
   std::map<AccountId, AccountLedger> ledgers;
   if (std::ranges::any_of(rows_, has_control)) {
     const auto copy = fetch_all_ledgers(call);
@@ -221,9 +232,10 @@ void ImportPlan::add_account(const AccountRow& row) {
 
 void ImportPlan::add_logins(const Call& call) {
   for (const auto& [username, setting] : logins_) {
+    const Password password = derive_password(call, password_key_, username);
     const Credential credential{.username = username,
                                 .cancel_on_disconnect = setting.value.value_or(false),
-                                .password_hash = hash_new_password(call, username)};
+                                .password_hash = hash_password(password_key_, username, password)};
     add_request({setting.row_number, "logins"},
                 make_event(EventType::kCredentialChanged, kNoAccount, credential),
                 KeptFields::kIsEnabled | KeptFields::kPasswordHash |

@@ -10,8 +10,11 @@ namespace kestrel::admin {
 /// The batch of an `account import`, and the cell from which each request comes.
 class ImportPlan {
  public:
-  /// Fails if the file as a whole is invalid.
-  [[nodiscard]] static ApiResult<std::shared_ptr<ImportPlan>> create(Call& call);
+  /// Fails if the file as a whole is invalid. The plan of a repeat is not checked against the
+  /// state, which may have changed since the import applied.
+  [[nodiscard]] static ApiResult<std::shared_ptr<ImportPlan>> create(Call& call,
+                                                                     const SecretKey& password_key,
+                                                                     bool is_repeat);
 
   [[nodiscard]] const std::vector<AdminRequest>& get_batch() const { return batch_; }
   [[nodiscard]] bool has_logins() const { return !logins_.empty(); }
@@ -36,7 +39,7 @@ class ImportPlan {
     std::optional<Value> value;
   };
 
-  explicit ImportPlan(const Call& call);
+  ImportPlan(const Call& call, const SecretKey& password_key);
 
   [[nodiscard]] ApiResult<> read_rows(const Call& call);
   [[nodiscard]] ApiResult<> check_against_state(Call& call);
@@ -51,6 +54,7 @@ class ImportPlan {
   [[nodiscard]] Json summarize_changes(std::span<const ImportFinding> findings) const;
 
   std::string file_name_;
+  SecretKey password_key_;
   ImportMode mode_;
   bool is_dry_run_;
   std::vector<AccountRow> rows_;

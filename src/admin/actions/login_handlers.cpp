@@ -34,8 +34,13 @@ ApiResult<Json> submit_login_batch(Call& call, const std::vector<AdminRequest>& 
 ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential credential) {
   credential.username = call.get_value<Username>("username");
   const bool is_guessable = !has_random_form(call.get_value<std::string>("request_id"));
-  const std::size_t variant_count = is_guessable ? 3 : 2;
-  const std::size_t variant_index = call.select_variant(variant_count);
+  const std::vector<SecretKey> keys = list_accepted_keys(call);
+  // Each key has this release's form and then the earlier one.
+  const std::size_t first_index = is_guessable ? 1 : 0;
+  const std::size_t variant_index = call.select_variant(first_index + 2 * keys.size());
+  if (variant_index > 0) {
+    call.restrict_to_repeat();
+  }
   if (is_guessable && variant_index == 0) {
     // The sequencer refuses a deposit without an account, unless an earlier release has used the
     // id. The other variants then get its outcome.
@@ -43,9 +48,9 @@ ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential
                                "request_id: its repeat returns the password, so it needs 32 random "
                                "hexadecimal digits or a UUID");
   }
-  const bool is_of_earlier_release = variant_index + 1 == variant_count;
-  const Password password = derive_password(call, credential.username, is_of_earlier_release);
-  const SecretKey& key = call.get_cluster().get_initial_deployment().cluster.password_key;
+  const bool is_of_earlier_release = (variant_index - first_index) % 2 == 1;
+  const SecretKey& key = keys[(variant_index - first_index) / 2];
+  const Password password = derive_password(call, key, credential.username, is_of_earlier_release);
   credential.password_hash = hash_password(key, credential.username, password);
   request.event = make_event(EventType::kCredentialChanged, kNoAccount, credential);
   std::vector batch{request};

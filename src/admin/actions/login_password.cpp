@@ -2,13 +2,18 @@
 
 #include <sodium.h>
 
+#include "config/secrets.h"
 #include "core/password.h"
 
 namespace kestrel::admin {
 
-Password derive_password(const Call& call, const Username& username, bool is_of_earlier_release) {
+std::vector<SecretKey> list_accepted_keys(const Call& call) {
+  return list_password_keys(call.get_cluster().get_initial_deployment());
+}
+
+Password derive_password(const Call& call, const SecretKey& key, const Username& username,
+                         bool is_of_earlier_release) {
   const Deployment& deployment = call.get_cluster().get_initial_deployment();
-  const SecretKey& key = deployment.cluster.password_key;
   const std::string token = is_of_earlier_release ? deployment.admin_token : "";
   const std::string input = fmt::format("password {} {} {}", token, trim_text(username),
                                         call.get_value<std::string>("request_id"));

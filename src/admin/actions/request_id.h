@@ -21,6 +21,7 @@ struct RequestKey {
   CyclicHour hour{};                    // Of this attempt.
   LogTime issue_time = LogTime::max();  // See OrderedAdminRequest.
   std::uint32_t uncertainty_ms = 0;     // Likewise.
+  bool is_repeat_only = false;          // See AdminRequest.
 
   [[nodiscard]] AuditRowKey get_row_key() const { return {id, id_high, attempt_id}; }
 };

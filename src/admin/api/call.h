@@ -25,6 +25,7 @@ struct Submission {
   std::vector<AdminRequest> batch;
   SubjectFormatter format_subject;  // It outlives the handler.
   bool has_next_variant = false;    // See Call::select_variant.
+  bool is_repeat_only = false;      // See AdminRequest.
   CompletionCheck check_completion;
   ResultHandler complete_result;
 
@@ -83,6 +84,8 @@ class Call : public Arguments {
     submission_.has_next_variant = variant_index_ + 1 < variant_count;
     return variant_index_++;
   }
+  /// Makes this variant only ask for the outcome of an earlier attempt with the same batch.
+  void restrict_to_repeat() { submission_.is_repeat_only = true; }
   /// Also releases the reader, whose socket a waiting action does not need.
   [[nodiscard]] Submission take_submission() {
     reader_.reset();

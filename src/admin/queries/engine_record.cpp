@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kIndexTimeout = 3s;
+constexpr Duration kSequencingTimeout = 1s;
 constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
@@ -38,6 +39,28 @@ ApiResult<std::uint64_t> EngineRecord::fetch_current_index() {
   return make_api_error(
       kUnavailable, "engine {} {}", engine_id_,
       read_index.is_confirmed() ? "has not synced its newest orders to a disk" : "has no leader");
+}
+
+ApiResult<> EngineRecord::wait_for_sequenced_trades() {
+  const auto index = fetch_current_index();
+  KESTREL_RETURN_IF_ERROR(index);
+  std::uint64_t required_count = UINT64_MAX;
+  for (const MonotonicTime deadline = read_clocks().monotonic + kSequencingTimeout;
+       read_clocks().monotonic < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    for (const auto& status : fetch_statuses(/*should_confirm_leader=*/false)) {
+      if (!status || !status->is_serving || status->readable_index < *index) {
+        continue;
+      }
+      if (!status->has_unfinished_command) {
+        required_count = std::min(required_count, status->reports.queued_count);
+      }
+      if (status->reports.sequenced_count >= required_count) {
+        return {};
+      }
+    }
+  }
+  return make_api_error(kUnavailable, "the sequencer has yet to receive trades of engine {}",
+                        engine_id_);
 }
 
 ApiResult<std::uint64_t> EngineRecord::fetch_readable_index() {

@@ -19,6 +19,8 @@ class EngineRecord {
   /// Returns an index that covers every entry that was committed before this call. Selects a
   /// replica that is off the order path.
   [[nodiscard]] ApiResult<std::uint64_t> fetch_current_index();
+  /// Returns once the sequencer has committed every trade that the engine made before this call.
+  [[nodiscard]] ApiResult<> wait_for_sequenced_trades();
   /// Only selects such a replica, if one serves.
   void select_replica() { select_standby(fetch_statuses(/*should_confirm_leader=*/false)); }
   /// Returns the index that a serving replica can read now, which may lag by a sync.
