@@ -142,4 +142,5 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [A kill's audit row](kill-audit-rows.md)
 - [Config, genesis and CSV files](config-files.md)
 - [Starting and stopping nodes](process-control.md)
+- [Three nearby sites, and a survivor that restarts](sites.md)
 - [Packaging and monitoring checks](packaging.md)

@@ -27,6 +27,9 @@
 #ifndef MAX_FAULTS
 #define MAX_FAULTS 2
 #endif
+#ifndef HAS_OLD_DISKS
+#define HAS_OLD_DISKS 1
+#endif
 #ifndef MUTANT
 #define MUTANT NONE
 #endif
@@ -43,6 +46,10 @@
 #define RESTART_WITH_ONE_LOST_TAIL 9
 #define RESTART_WITH_TWO_REPLICAS 10
 #define TRUST_ANY_STOPPED_OWNER 11
+/* While the third replica is silent, a former leader that is intact continues with a cleanly
+ * stopped peer that has an equal log. No evidence of the two could be better. It is correct with
+ * HAS_OLD_DISKS=0; journal/sites.md has the counterexample. */
+#define REJOIN_WITH_ONE_PEER 12
 
 #define NO_REPLICA 3
 #define OWNER(view) (((view) - 1) % 3)
@@ -188,7 +195,15 @@ inline try_group_restart() {
 
 inline receive_vote(peer) {
   self.role == CANDIDATE && replicas[peer].view == self.view &&
-  (POSITION(replicas[peer]) <= POSITION(self) || MUTANT == IGNORE_VOTER_LOG) -> record_vote(peer)
+  (POSITION(replicas[peer]) <= POSITION(self) || MUTANT == IGNORE_VOTER_LOG) ->
+  record_vote(peer);
+  if
+  :: MUTANT == REJOIN_WITH_ONE_PEER && self.integrity == INTACT && self.length > 0 &&
+     OWNER(LAST_VIEW(self)) == id && replicas[peer].integrity == CLOSED &&
+     replicas[peer].voter_view == LAST_VIEW(self) &&
+     POSITION(replicas[peer]) == POSITION(self) -> become_leader()
+  :: else
+  fi
 }
 
 inline count_votes() {
@@ -283,8 +298,8 @@ end:
        adopt_view(NEXT_VIEW);
        self.role = CANDIDATE
      }
-  :: d_step { receive_vote(PEER(0)) }
-  :: d_step { receive_vote(PEER(1)) }
+  :: d_step { receive_vote(PEER(0)); skip }
+  :: d_step { receive_vote(PEER(1)); skip }
   :: d_step { count_votes(); skip }
   :: d_step { finish_recovery() }
   :: d_step {
@@ -300,11 +315,11 @@ end:
        restart_with(CLOSED); skip
      }
   :: d_step {
-       CAN_REPLACE_DISK && stopped_disk_id == id ->
+       HAS_OLD_DISKS && CAN_REPLACE_DISK && stopped_disk_id == id ->
        copy_log(stopped_disk, self);
        replace_disk(stopped_disk.view, CLOSED); skip
      }
-  :: d_step { CAN_REPLACE_DISK -> truncate_log(0); replace_disk(1, UNSYNCED); skip }
+  :: d_step { HAS_OLD_DISKS && CAN_REPLACE_DISK -> truncate_log(0); replace_disk(1, UNSYNCED); skip }
   :: d_step { CAN_REPLACE_DISK -> truncate_log(0); replace_disk(0, EMPTY); skip }
   od
 }

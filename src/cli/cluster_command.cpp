@@ -221,7 +221,9 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command
       .add_option("--instrument-count", options.instrument_count, "Number of generated instruments")
       ->excludes(instruments);
-  command.add_option("--hosts", options.hosts, "Comma-separated NAME, ADDRESS or NAME=ADDRESS")
+  command
+      .add_option("--hosts", options.hosts,
+                  "Comma-separated NAME, ADDRESS or NAME=ADDRESS, each optionally after SITE/")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--base-port", options.base_port, "First port; default: a free range");

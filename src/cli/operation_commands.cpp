@@ -142,7 +142,7 @@ Result<> run_restart(const LocalCluster& cluster, const Options& options) {
 
 void add_operation_commands(CLI::App& parent) {
   constexpr const char* kHostDescription =
-      "A configured host, or a new NAME, ADDRESS or NAME=ADDRESS";
+      "A configured host, or a new NAME, ADDRESS or NAME=ADDRESS, optionally after SITE/";
   const auto options = std::make_shared<Options>();
   const auto add_command = [&](const char* name, const char* description, auto run_command) {
     return &add_control_command(parent, name, description, [=](const LocalCluster& cluster) {

@@ -39,6 +39,7 @@ struct RecordConfig {
 struct HostConfig {
   std::string name;
   std::string address;  // IPv4, in dotted decimal. The host's nodes bind all their ports to it.
+  std::string site;     // Hosts of one site may fail together. Empty if the cluster has no sites.
 
   [[nodiscard]] bool is_loopback() const { return address.starts_with("127."); }
 };

@@ -152,7 +152,8 @@ Settings bind_secret_settings(Deployment& deployment) {
 }
 
 Settings bind_host_settings(HostConfig& host) {
-  return {bind_setting("name", host.name), bind_setting("address", host.address)};
+  return {bind_setting("name", host.name), bind_setting("address", host.address),
+          bind_setting("site", host.site)};
 }
 
 Settings bind_node_settings(NodeConfig& node) {

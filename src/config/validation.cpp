@@ -82,11 +82,41 @@ Result<> validate_node(const Deployment& deployment, const NodeConfig& node) {
   KESTREL_RETURN_IF_ERROR(validate_numbering(deployment, node.id));
   for (std::uint8_t index = 0; index < node.id.replica_index; ++index) {
     const NodeConfig& peer = *deployment.find_node(get_replica(node.id, index));
-    if (deployment.hosts.size() > 1 && peer.host == node.host) {
+    // For a host with a site, validate_sites gives the more useful error.
+    if (deployment.hosts.size() > 1 && peer.host == node.host &&
+        deployment.find_host(node.host)->site.empty()) {
       return make_error(
           "replicas {} and {} are both on host \"{}\"; in a multi-host layout each replica of a "
           "group needs its own host",
           format_node_name(peer.id), name, node.host);
+    }
+  }
+  return {};
+}
+
+/// With sites, the loss of any one must leave each group a quorum.
+Result<> validate_sites(const Deployment& deployment) {
+  const auto get_site = [&](const NodeConfig& node) -> const std::string& {
+    return deployment.find_host(node.host)->site;
+  };
+  if (std::ranges::all_of(deployment.nodes, &std::string::empty, get_site)) {
+    return {};
+  }
+  for (const NodeConfig& node : deployment.nodes) {
+    if (get_site(node).empty()) {
+      return make_error(
+          "host \"{}\" has no site, but other hosts have one; name it as SITE/NAME=ADDRESS, or set "
+          "its site key",
+          node.host);
+    }
+    for (std::uint8_t index = 0; index < node.id.replica_index; ++index) {
+      const NodeConfig& peer = *deployment.find_node(get_replica(node.id, index));
+      if (get_site(peer) == get_site(node)) {
+        return make_error(
+            "site \"{}\" holds {} and {}, a majority of their group, so its loss would stop the "
+            "group; each replica needs its own site, which takes at least {} sites",
+            get_site(node), format_node_name(peer.id), format_node_name(node.id), kReplicaCount);
+      }
     }
   }
   return {};
@@ -199,6 +229,7 @@ Result<> validate_deployment(const Deployment& deployment) {
   for (const NodeConfig& node : deployment.nodes) {
     KESTREL_RETURN_IF_ERROR(validate_node(deployment, node));
   }
+  KESTREL_RETURN_IF_ERROR(validate_sites(deployment));
   KESTREL_RETURN_IF_ERROR(validate_resources(deployment));
   KESTREL_RETURN_IF_ERROR(validate_multicast(deployment));
   KESTREL_RETURN_IF_ERROR(validate_feed(deployment));

@@ -11,6 +11,8 @@ namespace {
 constexpr int kOwnerTimeoutFactor = 4;
 /// Processes that are starting stall, and a new group has no traffic that a failover would help.
 constexpr int kNewGroupTimeoutFactor = 20;
+/// Exceeds the time between the starts of a cluster's hosts.
+constexpr Duration kMissingPeerTimeout = 5s;
 
 bool is_owner_role(ReplicaRole role) {
   return role == ReplicaRole::kLeader || role == ReplicaRole::kCandidate;
@@ -342,8 +344,10 @@ void Election::count_votes() {
 void Election::advance_recovery() {
   const auto statuses = get_group_status();
   if (!statuses) {
+    check_missing_peer();
     return;
   }
+  is_peer_missing_ = false;
   const std::uint64_t view = state_.get_view();  // At least the view of each status.
   if (view == 0) {
     state_.become_voter();
@@ -378,9 +382,28 @@ void Election::advance_recovery() {
   }
 }
 
+/// No rule that asks one peer is safe: see REJOIN_WITH_ONE_PEER in models/replication.pml.
+void Election::check_missing_peer() {
+  auto [answering_index, silent_index] = group_.peer_indexes;
+  if (peers_[silent_index].status) {
+    std::swap(answering_index, silent_index);
+  }
+  if (!peers_[answering_index].status || state_.get_view() == 0) {
+    return;
+  }
+  first_answer_time_ = first_answer_time_.value_or(group_.active_time);
+  if (group_.active_time - *first_answer_time_ >= kMissingPeerTimeout &&
+      !std::exchange(is_peer_missing_, true)) {
+    spdlog::error(
+        "{}: cannot vote until replica {} answers: the storage is {}, so it may lack entries that "
+        "only that replica has. See docs/sites.md",
+        group_.name, silent_index, describe_integrity(state_.get_integrity()));
+  }
+}
+
 void Election::set_blocked(const Error& reason) {
   if (!std::exchange(is_blocked_, true)) {
-    spdlog::error("{}: the group stays down: {}. See docs/replication.md, \"A blocked group\"",
+    spdlog::error("{}: the group stays down: {}. See docs/runbook.md, \"A blocked group\"",
                   group_.name, reason.message);
   }
 }

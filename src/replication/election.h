@@ -36,6 +36,8 @@ class Election {
   [[nodiscard]] bool is_steady() const;
   /// Returns whether the group stays down because acknowledged entries may be lost.
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
+  /// Returns whether this replica cannot vote again because exactly one peer has long been silent.
+  [[nodiscard]] bool is_peer_missing() const { return is_peer_missing_; }
 
  private:
   struct Peer {
@@ -65,6 +67,7 @@ class Election {
   [[nodiscard]] bool is_restart_safe();
   void count_votes();
   void advance_recovery();
+  void check_missing_peer();
   void set_blocked(const Error& reason);
 
   GroupContext& group_;
@@ -79,6 +82,8 @@ class Election {
   bool has_timed_out_ = false;         // Since the last contact.
   bool was_synced_ = true;
   bool is_blocked_ = false;
+  bool is_peer_missing_ = false;
+  std::optional<Duration> first_answer_time_;  // Of any peer, while this replica is not a voter.
   /// The leader's last position at some time after this process started, in the current view.
   std::optional<LogPosition> recovery_position_;
 };

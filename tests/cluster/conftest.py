@@ -1,6 +1,8 @@
 """Fixtures for tests with real node processes. Each cluster has its own loopback address."""
 
+import contextlib
 import functools
+import os
 import shutil
 import subprocess
 
@@ -14,6 +16,7 @@ from support.fix import Adapter  # noqa: E402
 from support.recovery import remove_generation_markers  # noqa: E402
 from support.risk_desk import RiskDesk  # noqa: E402
 from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
+from support.sites import SiteNetwork  # noqa: E402
 
 # No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
 LONG_TIMEOUTS = [f"{name}=600s" for name in [
@@ -33,11 +36,22 @@ def transport(request):
 
 
 @pytest.fixture
-def watch_directory():
+def create_site_network():
+    """Return a function that opens a SiteNetwork until the test ends."""
+    if os.geteuid() != 0:
+        pytest.skip("entering a network namespace needs root")
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments, **options: stack.enter_context(SiteNetwork(*arguments, **options))
+
+
+@pytest.fixture
+def watch_directory(request):
     """Return a function that has a cluster directory's nodes killed after the test.
 
     Each watchdog kills its nodes when its input ends, so also if pytest is killed.
     """
+    if "create_site_network" in request.fixturenames:
+        request.getfixturevalue("create_site_network")  # So that the network outlives the nodes.
     watchdogs = []
 
     def start_watchdog(directory, *options):

@@ -19,7 +19,7 @@ struct ClusterOptions {
   std::optional<std::size_t> admin_count;
   std::optional<std::size_t> account_count;
   std::optional<std::size_t> instrument_count;
-  std::vector<std::string> hosts;  // Each is "NAME", "ADDRESS" or "NAME=ADDRESS".
+  std::vector<std::string> hosts;  // Each is an entry for add_host.
   std::optional<std::uint16_t> base_port;
   /// Without `hosts`: uses a random address in 127.0.0.0/8 instead of 127.0.0.1, so that ports
   /// cannot collide with those of another cluster.

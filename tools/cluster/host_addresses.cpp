@@ -41,15 +41,23 @@ Result<std::string> resolve_host_name(const std::string& name) {
   return inet_ntop(AF_INET, &address, text.data(), text.size());
 }
 
-Result<> add_host(std::vector<HostConfig>& hosts, const std::string& entry) {
+Result<> add_host(std::vector<HostConfig>& hosts, const std::string& host_entry) {
+  const auto slash_index = host_entry.find('/');
+  const bool has_site = slash_index < host_entry.find('=');
+  const std::string site = has_site ? host_entry.substr(0, slash_index) : "";
+  const std::string entry = host_entry.substr(has_site ? slash_index + 1 : 0);
   const auto separator_index = entry.find('=');
-  if (entry.starts_with('=') || entry.ends_with('=')) {
-    return make_error("host \"{}\" has an empty name or address; expected NAME=ADDRESS", entry);
+  if (entry.empty() || entry.starts_with('=') || entry.ends_with('=')) {
+    return make_error("host \"{}\" has an empty name or address; expected NAME=ADDRESS",
+                      host_entry);
+  }
+  if (has_site && site.empty()) {
+    return make_error("host \"{}\" has an empty site; expected SITE/NAME=ADDRESS", host_entry);
   }
   const bool has_address = separator_index != std::string::npos;
   const auto address = resolve_host_name(has_address ? entry.substr(separator_index + 1) : entry);
   KESTREL_RETURN_IF_ERROR(address);
-  hosts.push_back({entry.substr(0, separator_index), *address});
+  hosts.push_back({entry.substr(0, separator_index), *address, site});
   const auto loopback_host = std::ranges::find_if(hosts, &HostConfig::is_loopback);
   if (loopback_host != hosts.end() && !std::ranges::all_of(hosts, &HostConfig::is_loopback)) {
     return make_error(

@@ -11,8 +11,9 @@ namespace kestrel {
 /// Returns the first IPv4 address of `name`, in dotted decimal.
 [[nodiscard]] Result<std::string> resolve_host_name(const std::string& name);
 
-/// Appends the host that `entry` describes as "NAME", "ADDRESS" or "NAME=ADDRESS".
-[[nodiscard]] Result<> add_host(std::vector<HostConfig>& hosts, const std::string& entry);
+/// Appends the host that `host_entry` describes as "NAME", "ADDRESS" or "NAME=ADDRESS", each
+/// optionally after "SITE/".
+[[nodiscard]] Result<> add_host(std::vector<HostConfig>& hosts, const std::string& host_entry);
 
 /// Returns whether a socket on this machine can bind to `address`.
 [[nodiscard]] bool is_local_address(const std::string& address);

@@ -56,20 +56,41 @@ void add_nodes(Deployment& deployment, const Profile& profile) {
   add_groups(Role::kAdmin, profile.admin_count);
 }
 
-/// Assigns hosts round-robin, so the replicas of a group get consecutive hosts. Replica 0, the
-/// initial leader, gets the one of those that has the fewest leaders.
+/// Returns the names of each site's hosts. A host without a site counts as a site of its own.
+std::vector<std::vector<std::string>> group_hosts_by_site(const std::vector<HostConfig>& hosts) {
+  std::vector<std::vector<std::string>> sites;
+  std::map<std::string, std::size_t> site_indexes;
+  for (const HostConfig& host : hosts) {
+    const auto [position, is_new] = site_indexes.emplace(host.site, sites.size());
+    (is_new || host.site.empty() ? sites.emplace_back() : sites[position->second])
+        .push_back(host.name);
+  }
+  return sites;
+}
+
+/// Assigns sites round-robin, and each site's hosts likewise, so the replicas of a group and the
+/// nodes of a role get consecutive sites. Replica 0, the initial leader, gets the one of those
+/// sites, and then of those hosts, that has the fewest leaders.
 void assign_hosts(Deployment& deployment) {
   auto& nodes = deployment.nodes;
+  const auto sites = group_hosts_by_site(deployment.hosts);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    nodes[index].host = deployment.hosts[index % deployment.hosts.size()].name;
+    const auto& host_names = sites[index % sites.size()];
+    nodes[index].host = host_names[index / sites.size() % host_names.size()];
   }
-  std::map<std::string, std::size_t> leader_counts;
-  const auto get_leader_count = [&](const NodeConfig& node) { return leader_counts[node.host]; };
+  std::map<std::string, std::size_t> site_leader_counts;
+  std::map<std::string, std::size_t> host_leader_counts;
+  const auto get_leader_counts = [&](const NodeConfig& node) {
+    return std::tie(site_leader_counts[deployment.find_host(node.host)->site],
+                    host_leader_counts[node.host]);
+  };
   for (NodeConfig& node : nodes) {
     if (is_replicated(node.id.role) && node.id.replica_index == 0) {
       const std::span group{&node, kReplicaCount};
-      std::swap(node.host, std::ranges::min_element(group, {}, get_leader_count)->host);
-      ++leader_counts[node.host];
+      std::swap(node.host, std::ranges::min_element(group, {}, get_leader_counts)->host);
+      auto [site_leader_count, host_leader_count] = get_leader_counts(node);
+      ++site_leader_count;
+      ++host_leader_count;
     }
   }
 }

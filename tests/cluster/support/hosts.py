@@ -14,17 +14,17 @@ def draw_loopback_network():
 
 
 class Hosts:
-    """A running cluster on hosts a, b and c. The operator's directory is that of no host."""
+    """A running cluster on the hosts `names`. The operator's directory is that of no host."""
 
-    def __init__(self, init_exchange, watch_directory, *settings):
+    def __init__(self, init_exchange, watch_directory, *settings, names="abc", options=()):
         self._network = draw_loopback_network()
         self._watch_directory = watch_directory
         self.directories = {}
-        entries = ",".join(map(self.get_entry, "abc"))
-        self.cluster = init_exchange(*settings, options=["--hosts", entries])
-        for name in "abc":
+        entries = ",".join(map(self.get_entry, names))
+        self.cluster = init_exchange(*settings, options=["--hosts", entries, *options])
+        for name in names:
             self.install_host(name)
-        self.start_nodes("abc")
+        self.start_nodes(names)
 
     def get_entry(self, name):
         return f"{name}={self._network}.{ord(name)}"

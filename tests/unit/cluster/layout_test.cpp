@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <set>
 
 #include "cluster/host_interrupts.h"
@@ -123,6 +124,53 @@ TEST(LayoutTest, SeparatesReplicasOnThreeOrMoreHosts) {
     EXPECT_NE(deployment->cluster.stream.fanout, StreamFanout::kMulticast);
     EXPECT_EQ(deployment->find_node("gateway-5")->client_port, 9'005);
   }
+}
+
+TEST(LayoutTest, LossOfAnySiteLeavesEachQuorumShardAndRole) {
+  // The hosts are sorted by site, so that a round-robin over hosts would fail.
+  for (const std::vector<std::size_t>& host_counts :
+       {std::vector<std::size_t>{1, 1, 1}, {3, 3, 3}, {5, 1, 2}, {2, 2, 2, 2}, {1, 4, 1, 2, 3}}) {
+    ClusterOptions options{.profile = "fleet", .account_service_count = 8, .base_port = 9'000};
+    for (std::size_t site_index = 0; site_index < host_counts.size(); ++site_index) {
+      for (std::size_t index = 1; index <= host_counts[site_index]; ++index) {
+        options.hosts.push_back(fmt::format("site-{0}/127.0.{0}.{1}", site_index, index));
+      }
+    }
+    const auto deployment = plan_for_cpus(options, 8);
+    ASSERT_TRUE(deployment) << deployment.error().message;
+    std::map<std::pair<Role, std::size_t>, std::set<std::string>> sites_by_group;
+    std::map<std::string, int> leader_counts;
+    std::set<std::string> used_hosts;
+    for (const NodeConfig& node : deployment->nodes) {
+      const std::string& site = deployment->find_host(node.host)->site;
+      const std::size_t group_index =
+          is_replicated(node.id.role)
+              ? node.id.index
+              : (node.id.role == Role::kAccountService ? node.id.index % 4 : 0);
+      sites_by_group[{node.id.role, group_index}].insert(site);
+      leader_counts[site] += is_replicated(node.id.role) && node.id.replica_index == 0 ? 1 : 0;
+      used_hosts.insert(node.host);
+    }
+    for (const auto& [group, sites] : sites_by_group) {
+      EXPECT_GE(sites.size(), is_replicated(group.first) ? 3U : 2U) << get_role_name(group.first);
+    }
+    EXPECT_THAT(leader_counts, testing::Each(testing::Pair(testing::_, testing::Le(3))));
+    EXPECT_EQ(used_hosts.size(), options.hosts.size());
+  }
+}
+
+TEST(LayoutTest, RefusesSitesWhoseLossWouldStopAGroup) {
+  const auto get_error = [](std::vector<std::string> hosts) {
+    return plan_for_cpus({.hosts = std::move(hosts), .base_port = 9'000}, 8).error().message;
+  };
+  EXPECT_THAT(get_error({"x/127.0.1.1", "x/127.0.1.2", "y/127.0.1.3"}),
+              testing::ContainsRegex("site \"x\" holds engine-0-. and engine-0-., a majority"));
+  EXPECT_THAT(get_error({"x/127.0.1.1", "x/127.0.1.2", "x/127.0.1.3"}),
+              testing::HasSubstr("at least 3 sites"));
+  EXPECT_THAT(get_error({"x/127.0.1.1", "y/127.0.1.2", "c=127.0.1.3"}),
+              testing::HasSubstr("host \"c\" has no site"));
+  EXPECT_THAT(get_error({"/a=127.0.1.1"}), testing::HasSubstr("empty site"));
+  EXPECT_THAT(get_error({"x/"}), testing::HasSubstr("empty name"));
 }
 
 }  // namespace

@@ -64,6 +64,16 @@ TEST_F(RecoveryTest, OldDiskWithACleanStopRecordDoesNotVote) {
   expect_wait_for_replica_0();
 }
 
+TEST_F(RecoveryTest, RebootedReplicaIsBlockedUntilItsSecondPeerAnswers) {
+  isolate_replica(2);
+  stop_replica(1);
+  start_replica(1);
+  EXPECT_FALSE(run_until_commit(6s));
+  EXPECT_EQ(get_state(1), "blocked");
+  heal_network();
+  EXPECT_TRUE(run_until_healthy(2s));
+}
+
 TEST_F(RecoveryTest, OldDiskUnderASurvivingMarkerDoesNotVote) {
   const MemoryDisk::Image image = commit_without_replica_2();
   kill_replica(1);
