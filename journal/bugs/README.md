@@ -9,7 +9,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
-- [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 
 ## Partly fixed
@@ -303,6 +302,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [markers-3](markers-3.md): the changelog omitted breaking changes
 - [markers-4](markers-4.md): the sequence that `restore` printed was refused as void
 - [markers-5](markers-5.md): an export's checkpoint did not resume after a restore
+- [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others
 - [memory-1](memory-1.md): FIX integers were read modulo 2^32
 - [moved-balance-marker](moved-balance-marker.md): a moved account's balance answer preceded its restated orders
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0

@@ -42,9 +42,7 @@ def test_mass_cancel_selects_one_symbol_or_all(start_exchange):
     assert session.query_balance().reserved == 0
 
 
-@pytest.mark.parametrize("is_login_pending", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="mass-cancel-split: the gateway sends one Cancel for each order",
-    raises=pytest.fail.Exception, strict=True))])
+@pytest.mark.parametrize("is_login_pending", [False, True])
 def test_mass_cancel_takes_effect_at_one_log_position(start_exchange, is_login_pending):
     cluster = start_exchange()
     session = open_session(cluster)
@@ -63,8 +61,7 @@ def test_mass_cancel_takes_effect_at_one_log_position(start_exchange, is_login_p
         log = run_kestrel("journal", "log", directory, "--account-id", 1).stdout
         return re.findall(r"type=((?:mass_)?cancel)\b", log)
 
-    if (request_types := wait_until(list_cancel_types)) != ["mass_cancel"]:
-        pytest.fail(f"the engine logged the Mass Cancel as {request_types}")
+    assert wait_until(list_cancel_types) == ["mass_cancel"]
 
 
 def test_matches_by_price_then_time_and_cancels_the_immediate_remainder(start_exchange):

@@ -65,6 +65,10 @@ void DecisionChecker::on_client_request(const ouch::Request& request,
         instrument != truth_.instruments.end() ? std::optional{instrument->id} : std::nullopt);
   } else if (const auto* replace = std::get_if<ouch::ReplaceOrder>(&request)) {
     add_request(*replace, account_ids, std::nullopt);
+  } else if (const auto* cancel = std::get_if<ouch::CancelOrder>(&request)) {
+    reduced_orders_.emplace(account_ids[cancel->account_index], cancel->order_id);
+  } else if (const auto* modify = std::get_if<ouch::ModifyOrder>(&request)) {
+    reduced_orders_.emplace(account_ids[modify->account_index], modify->order_id);
   }
 }
 
@@ -87,12 +91,27 @@ void DecisionChecker::on_queued_message(Bytes message) {
     check_order_approval(request, original != approved_instruments_.end()
                                       ? original->second
                                       : find_instrument_id(truth_, request));
+  } else if (type == MessageType::kCancelRequest) {
+    check_cancel(load_value<CancelRequest>(message));
+  } else if (type == MessageType::kMassCancelRequest) {
+    const auto request = load_value<MassCancelRequest>(message);
+    truth_.environment.coverage["sim_mass_cancels_without_id"] +=
+        request.reason == CancelReason::kUser && request.order_id == OrderId{} ? 1 : 0;
   } else if (type == MessageType::kWithdrawalDecision) {
     const auto decision = load_value<WithdrawalDecision>(message);
     if (decision.status == RequestStatus::kOk) {
       check_stream_complete(withdrawal_arrivals_.at(decision.request_id), decision.account_id);
     }
   }
+}
+
+// A Mass Cancel must reach an engine as one request. A barrier has order id 0.
+void DecisionChecker::check_cancel(const CancelRequest& request) const {
+  truth_.environment.checks.require(
+      request.reason != CancelReason::kUser || request.order_id == OrderId{} ||
+          reduced_orders_.contains({request.account_id, request.order_id}),
+      Check::kProtocol, "order {} of account {} got a Cancel that no client has sent",
+      request.order_id, request.account_id);
 }
 
 void DecisionChecker::on_rejected(const ouch::Rejected& report) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "simulation/gap_monitor.h"
@@ -40,6 +41,7 @@ class DecisionChecker {
   void add_request(const auto& request, std::span<const AccountId> account_ids,
                    std::optional<InstrumentId> instrument_id);
   void check_order_approval(const auto& message, std::optional<InstrumentId> instrument_id);
+  void check_cancel(const CancelRequest& request) const;
   void check_stream_complete(const GapMonitor::Arrival& arrival, AccountId account_id);
   [[nodiscard]] LimitChecker::Decision make_decision(const OrderRequest& request) const;
 
@@ -51,7 +53,8 @@ class DecisionChecker {
   /// order.
   std::map<std::tuple<AccountId, Epoch, OrderId>, std::optional<InstrumentId>>
       approved_instruments_;
-  std::map<ClientOrderId, OrderRequest> order_requests_;  // A resend keeps the first arrival.
+  std::map<ClientOrderId, OrderRequest> order_requests_;    // A resend keeps the first arrival.
+  std::set<std::pair<AccountId, OrderId>> reduced_orders_;  // Named by a Cancel or Modify.
   std::map<RequestId, GapMonitor::Arrival> withdrawal_arrivals_;
 };
 

@@ -81,6 +81,7 @@ constexpr const char* kRequiredCounters[] = {
     "sim_login_conflicts_while_killed",
     "sim_logins_decided_after_failover",
     "sim_logins_granted_after_conflict",
+    "sim_mass_cancels_without_id",
     "sim_moves_checked",
     "sim_net_orders_above_gross_limit",
     "sim_older_logins_refused_after_lost_close",

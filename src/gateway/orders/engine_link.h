@@ -23,12 +23,13 @@ struct PendingRequest {
   Usage max_release;
   Epoch epoch{};
   RequestPosition position = 0;
-  OrderId taker_order_id{};        // Set if the request's order may execute on arrival.
-  bool may_cancel_orders = false;  // Other than its own, so `max_release` is no bound.
-  bool is_barrier = false;         // See OrderTracker::send_barriers.
-  bool is_broadcast = false;       // See OrderTracker::send_unrestated_reduction.
-  bool is_buy = false;             // Set for an Enter or Replace, whose refusal has no side.
-  bool is_rename = false;          // See kRenameQuantity.
+  OrderId taker_order_id{};              // Set if the request's order may execute on arrival.
+  std::uint32_t mass_cancel_number = 0;  // See MassCancelTable; 0 for another request.
+  bool may_cancel_orders = false;        // Other than its own, so `max_release` is no bound.
+  bool is_barrier = false;               // See OrderTracker::send_barriers.
+  bool is_broadcast = false;             // See OrderTracker::send_unrestated_reduction.
+  bool is_buy = false;                   // Set for an Enter or Replace, whose refusal has no side.
+  bool is_rename = false;                // See kRenameQuantity.
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine

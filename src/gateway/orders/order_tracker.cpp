@@ -240,48 +240,79 @@ void OrderTracker::send_unrestated_reduction(EngineId engine_id, const ClientReq
 void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter filter) {
   // An engine with any sell must see the id, or a resend could select what a later Modify changes.
   const bool has_sell_filter = filter.side != Side{} && !is_buy(filter.side);
-  EngineSet engines = find_matching_engines(
+  const EngineSet engines = find_matching_engines(
       filter.instrument_id, has_sell_filter ? kSellMask : get_side_mask(filter.side));
+  // cancel_known_orders scans the book, but sends a request only for a newly canceled order, which
+  // bounds an overloaded engine's backlog. It also omits an id that would be of the wrong day.
+  bool requires_scan = is_ahead_of_client();
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
-    // Mass cancels have no bound, so an overloaded engine gets individual cancels instead. So does
-    // one that is ahead of the client, at which the id would be of the wrong day, and one whose
-    // answers could be confused with those for the previous day's use of the id.
-    if (engines[index] &&
-        (context_.engines[index].is_overloaded() || is_ahead_of_client() ||
-         engine_counts_[index].unsent_count > 0 || mass_cancels_.contains(request.order_id))) {
-      cancel_known_orders(filter, get_oldest_position(), [](const Order&) { return true; });
-      engines.reset();
-    }
+    requires_scan |= engines[index] && (context_.engines[index].is_overloaded() ||
+                                        engine_counts_[index].unsent_count > 0);
   }
-  if (engines.none()) {
-    confirm_mass_cancel(request);
-    return;
+  if (requires_scan) {
+    cancel_known_orders(request.order_id, filter, get_oldest_position(), engines);
+    return confirm_mass_cancel(request);
   }
   const auto [begin, end] = select_instruments(filter, side_masks_.size());
   for (std::size_t index = begin; index < end; ++index) {
     side_masks_[index] &= ~get_side_mask(filter.side);
   }
-  send_mass_cancel(
-      {.instrument_id = filter.instrument_id, .order_id = request.order_id, .side = filter.side},
-      engines);
-  mass_cancels_[request.order_id] = {request, engines.count()};
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (const auto engine_id = static_cast<EngineId>(index); engines[index]) {
+      send_mass_cancel(engine_id,
+                       {.instrument_id = filter.instrument_id,
+                        .order_id = request.order_id,
+                        .side = filter.side},
+                       {.position = get_oldest_position(),
+                        .mass_cancel_number = mass_cancels_.add_request(request.order_id, engine_id,
+                                                                        get_oldest_position()),
+                        .may_cancel_orders = true});
+    }
+  }
+  confirm_mass_cancel(request);
 }
 
-void OrderTracker::cancel_known_orders(OrderFilter filter, RequestPosition position,
-                                       const std::function<bool(const Order&)>& can_cancel) {
-  if (!may_have_orders(filter)) {
+void OrderTracker::cancel_known_orders(OrderId order_id, OrderFilter filter,
+                                       RequestPosition position, EngineSet engines) {
+  engines &= find_matching_engines(filter.instrument_id, get_side_mask(filter.side));
+  if (engines.none() || are_reductions_stopped_) {
     return;
   }
+  std::vector<Usage> max_releases(context_.engines.size());
+  std::vector<Order*> unsent_orders;
   std::ranges::fill(side_masks_, 0);
   orders_.visit_entries([&](Order& order) {
-    const bool is_selected =
-        (filter.instrument_id == kNoInstrument || filter.instrument_id == order.instrument_id) &&
-        (filter.side == Side{} || filter.side == order.get_final_side());
-    if (is_selected && !order.is_of_previous_day && can_cancel(order)) {
-      reduce_order(order, {.position = position});
+    if (engines[to_underlying(order.engine_id)] && !order.is_of_previous_day &&
+        filter.may_select(order)) {
+      const Quantity quantity = order.get_uncanceled_quantity();
+      if (filter.selects(order) && quantity > 0) {
+        if (order.has_unsent_reduction) {
+          send_merged_reduction(order);
+        }
+        max_releases[to_underlying(order.engine_id)] +=
+            {compute_notional(order.get_reserve_price(), quantity), 1};
+        order.cancel_quantity = 0;
+      } else if (order.has_unsent_reduction) {
+        unsent_orders.push_back(&order);
+      }
     }
     index_order(order);
   });
+  // Such a Modify can take its order out of the filter.
+  for (Order* const order : unsent_orders) {
+    if (max_releases[to_underlying(order->engine_id)].order_count > 0) {
+      send_merged_reduction(*order);
+    }
+  }
+  for (std::size_t index = 0; index < max_releases.size(); ++index) {
+    if (const auto engine_id = static_cast<EngineId>(index); max_releases[index].order_count > 0) {
+      send_mass_cancel(
+          engine_id, {.instrument_id = filter.instrument_id, .side = filter.side},
+          {.max_release = max_releases[index],
+           .position = position,
+           .mass_cancel_number = mass_cancels_.add_request(order_id, engine_id, position)});
+    }
+  }
 }
 
 bool OrderTracker::may_have_orders(OrderFilter filter) {
@@ -289,20 +320,17 @@ bool OrderTracker::may_have_orders(OrderFilter filter) {
 }
 
 void OrderTracker::cancel_all_orders() {
-  for (EngineLink& engine : context_.engines) {
-    engine.send_waiting_fence(account_id_);
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    context_.engines[index].send_waiting_fence(account_id_);
+    send_mass_cancel(static_cast<EngineId>(index), {.reason = CancelReason::kSystem},
+                     {.position = get_oldest_position(), .may_cancel_orders = true});
   }
-  send_mass_cancel({.reason = CancelReason::kSystem}, context_.get_all_engines());
 }
 
-void OrderTracker::send_mass_cancel(const MassCancelRequest& request, EngineSet engines) {
-  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
-    if (engines[index]) {
-      ++engine_counts_[index].mass_cancel_count;
-      send_request(static_cast<EngineId>(index), request,
-                   {.position = get_oldest_position(), .may_cancel_orders = true});
-    }
-  }
+void OrderTracker::send_mass_cancel(EngineId engine_id, const MassCancelRequest& request,
+                                    const PendingRequest& pending) {
+  ++engine_counts_[to_underlying(engine_id)].mass_cancel_count;
+  send_request(engine_id, request, pending);
 }
 
 void OrderTracker::send_barriers() {
@@ -409,34 +437,48 @@ void OrderTracker::resolve_deferred_rejects(OrderId replacement_id, bool is_igno
   }
 }
 
-void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
-  const auto entry = mass_cancels_.find(response.order_id);
-  if (entry == mass_cancels_.end()) {
+void OrderTracker::on_mass_cancel_answered(const EngineResponse& response) {
+  --engine_counts_[to_underlying(response.engine_id)].mass_cancel_count;
+  if (response.request->mass_cancel_number == 0) {
     return;
   }
-  PendingMassCancel& pending = entry->second;
-  const bool is_rejected = response.outcome == Outcome::kRejected;
-  const bool is_last_answer = --pending.unanswered_count == 0;
+  const bool is_rejected = response.message.outcome == Outcome::kRejected;
   has_side_masks_ &= !is_rejected;  // They omit the orders that it would have canceled.
-  if ((is_rejected || is_last_answer) && !std::exchange(pending.is_reported, true)) {
-    if (is_rejected) {
-      ClientReport report{.type = ReportType::kRejected,
-                          .code = response.code,
-                          .time = context_.now.wall,
-                          .order_id = response.order_id,
-                          .attributes = pending.request.attributes};
-      send_or_withhold_report(report);
-    } else {
-      confirm_mass_cancel(pending.request);
-    }
-    previous_day_count_ -= pending.is_of_previous_day ? 1 : 0;
+  const auto answer = mass_cancels_.remove_request(
+      response.engine_id, response.request->mass_cancel_number, is_rejected);
+  if (!answer) {
+    return;
   }
-  if (is_last_answer) {
-    mass_cancels_.erase(entry);
+  if (is_rejected) {
+    ClientReport report{.type = ReportType::kRejected,
+                        .code = response.message.code,
+                        .time = context_.now.wall,
+                        .order_id = answer->request.order_id,
+                        .attributes = answer->request.attributes};
+    send_or_withhold_report(report);
+  } else {
+    send_mass_cancel_report(answer->request);
+  }
+  previous_day_count_ -= answer->is_of_previous_day ? 1 : 0;
+}
+
+// What a Mass Cancel releases must not fund a held request that it has overtaken.
+void OrderTracker::on_mass_cancel_release(const EngineResponse& response, Usage released) {
+  if (const auto position = mass_cancels_.find_oldest_position(response.engine_id)) {
+    bound_.on_request_answered(*position, {}, released, response.message.is_buy);
   }
 }
 
-void OrderTracker::confirm_mass_cancel(const ClientRequest& request) const {
+void OrderTracker::confirm_mass_cancel(const ClientRequest& request) {
+  // The start of day must follow the answer, because it frees the id.
+  if (mass_cancels_.defer_answer({request, is_ahead_of_client()})) {
+    previous_day_count_ += is_ahead_of_client() ? 1 : 0;
+  } else {
+    send_mass_cancel_report(request);
+  }
+}
+
+void OrderTracker::send_mass_cancel_report(const ClientRequest& request) const {
   client_.send_report({.type = ReportType::kMassCanceled,
                        .side = request.side,
                        .time = context_.now.wall,
@@ -460,8 +502,7 @@ OrderId OrderTracker::on_response(const EngineResponse& response) {
   OrderId used_order_id{};
   if (message.completed_request == MessageType::kMassCancelRequest) [[unlikely]] {
     if (response.request) {
-      --engine_counts_[to_underlying(response.engine_id)].mass_cancel_count;
-      on_mass_cancel_answered(message);
+      on_mass_cancel_answered(response);
     }
   } else if (Order* const order = find_responding_order(message)) {
     if (order->is_pending_replacement && on_replace_answered(*order, message)) {
@@ -480,6 +521,9 @@ OrderId OrderTracker::on_response(const EngineResponse& response) {
   }
   if (response.request) {
     on_request_answered(response, released);
+  } else if (message.outcome == Outcome::kCanceled &&
+             message.code == to_underlying(CancelReason::kUser)) [[unlikely]] {
+    on_mass_cancel_release(response, released);
   }
   return used_order_id;
 }
@@ -638,11 +682,7 @@ void OrderTracker::mark_previous_day_orders(EngineSet engines) {
       ++previous_day_count_;
     }
   });
-  for (auto& [order_id, pending] : mass_cancels_) {
-    if (!pending.is_reported && !std::exchange(pending.is_of_previous_day, true)) {
-      ++previous_day_count_;
-    }
-  }
+  previous_day_count_ += mass_cancels_.mark_previous_day();
 }
 
 std::optional<Usage> OrderTracker::get_releasable() const {

@@ -4,12 +4,12 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "gateway/account/account_context.h"
 #include "gateway/client_messages.h"
+#include "gateway/orders/mass_cancel_table.h"
 #include "gateway/orders/order_table.h"
 #include "gateway/risk/release_bound.h"
 #include "gateway/risk/reservation.h"
@@ -29,6 +29,15 @@ struct Reduction {
 struct OrderFilter {
   InstrumentId instrument_id = kNoInstrument;
   Side side{};
+
+  [[nodiscard]] bool selects(const Order& order) const {
+    return may_select(order) && (side == Side{} || side == order.get_final_side());
+  }
+  /// Returns whether it selects `order` before or after some Modify.
+  [[nodiscard]] bool may_select(const Order& order) const {
+    return (instrument_id == kNoInstrument || instrument_id == order.instrument_id) &&
+           (side == Side{} || is_buy(side) == is_buy(order.side));
+  }
 };
 
 /// An engine's response, with what the gateway knows of it.
@@ -64,12 +73,17 @@ class OrderTracker {
   /// Returns false if the order is unknown.
   bool reduce_order(const Reduction& reduction);
 
-  /// Cancels at the engines that have a matching order, and answers the client after all of them.
+  // An engine gets a Mass Cancel as one request, so that it takes effect at one log position.
+
+  /// Cancels at the engines that have a matching order, and calls confirm_mass_cancel. The request
+  /// has its turn, and every engine has restated its orders.
   void start_mass_cancel(const ClientRequest& request, OrderFilter filter);
-  void confirm_mass_cancel(const ClientRequest& request) const;
-  /// Cancels, one by one, the orders that match `filter` and that `can_cancel` accepts.
-  void cancel_known_orders(OrderFilter filter, RequestPosition position,
-                           const std::function<bool(const Order&)>& can_cancel);
+  /// Applies the Mass Cancel `order_id` at those of `engines` that have a matching order. They do
+  /// not see its id, so a resend to a later session still reaches the other engines.
+  void cancel_known_orders(OrderId order_id, OrderFilter filter, RequestPosition position,
+                           EngineSet engines);
+  /// Answers the client after every engine that has been sent `request`.
+  void confirm_mass_cancel(const ClientRequest& request);
   /// Returns false only if no uncanceled order matches `filter`.
   [[nodiscard]] bool may_have_orders(OrderFilter filter);
   /// Also cancels the orders that have not been restated.
@@ -168,13 +182,6 @@ class OrderTracker {
   [[nodiscard]] bool has_previous_day_orders() const { return previous_day_count_ > 0; }
 
  private:
-  struct PendingMassCancel {
-    ClientRequest request;
-    std::size_t unanswered_count = 0;
-    bool is_reported = false;  // The first reject is reported at once.
-    bool is_of_previous_day = false;
-  };
-
   struct DeferredReject {
     ClientReport report;
     OrderId max_replacement_id{};        // Of the Replaces that preceded its request.
@@ -207,13 +214,16 @@ class OrderTracker {
   void postpone_reduction(Order& order);
   void send_merged_reduction(Order& order);
 
-  void send_mass_cancel(const MassCancelRequest& request, EngineSet engines);
+  void send_mass_cancel(EngineId engine_id, const MassCancelRequest& request,
+                        const PendingRequest& pending);
   /// Returns the engines that may have such an uncanceled order. kNoInstrument selects all.
   EngineSet find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask);
   void build_side_masks();
   void index_order(const Order& order);
   [[nodiscard]] std::uint32_t& get_side_count(const Order& order);
-  void on_mass_cancel_answered(const OrderResponse& response);
+  void on_mass_cancel_answered(const EngineResponse& response);
+  void on_mass_cancel_release(const EngineResponse& response, Usage released);
+  void send_mass_cancel_report(const ClientRequest& request) const;
   void send_or_withhold_report(ClientReport& report);
 
   void update_order(Order& order, const EngineResponse& response);
@@ -244,7 +254,7 @@ class OrderTracker {
   std::vector<std::uint8_t> side_masks_;
   /// Maintained with `side_masks_`: by InstrumentId, the numbers of sells and of buys.
   std::vector<std::array<std::uint32_t, 2>> side_counts_;
-  std::map<OrderId, PendingMassCancel> mass_cancels_;
+  MassCancelTable mass_cancels_;
   std::vector<ClientReport> withheld_rejects_;
   MonotonicTime withheld_reject_deadline_;
   std::vector<DeferredReject> deferred_rejects_;

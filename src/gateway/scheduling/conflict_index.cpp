@@ -114,6 +114,19 @@ bool ConflictIndex::is_mass_cancel_covered(const ClientRequest& request) const {
                              [this](BookSide side) { return has_mass_cancel(side); });
 }
 
+std::vector<Symbol> ConflictIndex::list_selected_symbols(const ClientRequest& mass_cancel) const {
+  std::vector<Symbol> symbols;
+  const Symbol first_symbol = mass_cancel.has_symbol ? mass_cancel.symbol : Symbol{};
+  for (auto entry = prices_.lower_bound({{first_symbol, false}, Price{}});
+       entry != prices_.end() && (!mass_cancel.has_symbol || entry->first.symbol == first_symbol);
+       entry = prices_.upper_bound({entry->first, Price{UINT32_MAX}})) {
+    if (mass_cancel.side == Side{} || is_buy(mass_cancel.side) == entry->first.is_buy) {
+      symbols.push_back(entry->first.symbol);
+    }
+  }
+  return symbols;
+}
+
 void ConflictIndex::add_order_request(HeldRequest& held, std::optional<BookSide> original_side) {
   const ClientRequest& request = held.request;
   held.book_side = {State::kKnown, {request.symbol, is_buy(request.side)}};

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "gateway/scheduling/hold_queue.h"
 
@@ -35,6 +36,10 @@ class ConflictIndex {
   [[nodiscard]] HeldRequest* find_first_reduction(OrderId order_id) const;
   /// Returns whether other Mass Cancels conflict with every order that `request` selects.
   [[nodiscard]] bool is_mass_cancel_covered(const ClientRequest& request) const;
+  /// Returns the symbols of the Enters and Replaces whose orders `mass_cancel` may select.
+  [[nodiscard]] std::vector<Symbol> list_selected_symbols(const ClientRequest& mass_cancel) const;
+  /// Returns whether a Replace may be for any BookSide.
+  [[nodiscard]] bool has_ambiguous_request() const { return ambiguous_count_ > 0; }
   /// Returns the highest id that a request since the last clear may use up.
   [[nodiscard]] OrderId get_highest_order_id() const { return highest_order_id_; }
 

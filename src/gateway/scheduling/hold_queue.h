@@ -47,7 +47,7 @@ struct HeldRequest {
   RequestPosition position = 0;
   bool is_done = false;       // It needs no decision: it was applied early, or is a resend.
   bool is_abandoned = false;  // An Enter or Replace that must not be sent.
-  bool has_started = false;   // A Mass Cancel that was applied early to some orders.
+  bool has_started = false;   // A Mass Cancel that was applied early at some engines.
   // For ConflictIndex.
   HeldBookSide book_side;
   RequestPosition next_reduction_position = 0;  // Of the same order.

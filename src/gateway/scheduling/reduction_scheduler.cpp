@@ -137,10 +137,9 @@ void ReductionScheduler::finish_or_defer_mass_cancel(const ClientRequest& reques
 
 // It has taken effect at some engine, so it is confirmed even if another has seen its id.
 bool ReductionScheduler::continue_mass_cancel(const ClientRequest& request, EngineSet engines) {
-  engines &= select_mass_cancel_engines(request.order_id);
-  orders_.cancel_known_orders(
-      resolve_filter(request).value(), orders_.get_oldest_position(),
-      [&](const Order& order) { return engines[to_underlying(order.engine_id)]; });
+  orders_.cancel_known_orders(request.order_id, resolve_filter(request).value(),
+                              orders_.get_oldest_position(),
+                              engines & select_mass_cancel_engines(request.order_id));
   if (!ownership_.are_all_restated()) {
     return false;
   }
@@ -165,18 +164,43 @@ void ReductionScheduler::start_early_mass_cancel(HeldRequest& held) {
     return;
   }
   held.has_started = true;
-  const EngineSet engines = select_mass_cancel_engines(request.order_id);
-  orders_.cancel_known_orders(*filter, held.position, [&](const Order& order) {
-    if (!engines[to_underlying(order.engine_id)] || order.get_uncanceled_quantity() == 0) {
-      return false;
+  if (!orders_.may_have_orders(*filter)) {
+    return;
+  }
+  // An engine gets the Mass Cancel for all of its selected orders, or else in its turn.
+  EngineSet blocked_engines = find_held_order_engines(request);
+  EngineSet matching_engines;
+  orders_.visit_current_orders([&](const Order& order) {
+    if (order.get_uncanceled_quantity() == 0 || !filter->may_select(order)) {
+      return;
     }
-    const bool is_blocked =
-        has_conflict(order) || conflicts_.find_first_reduction(order.id) != nullptr;
-    if (is_blocked) {
-      holds_.add_blocked_reduction(held.position, context_.now.monotonic);
-    }
-    return !is_blocked;
+    const std::size_t index = to_underlying(order.engine_id);
+    matching_engines[index] = matching_engines[index] || filter->selects(order);
+    blocked_engines[index] = blocked_engines[index] ||
+                             conflicts_.find_first_reduction(order.id) != nullptr ||
+                             (filter->selects(order) && has_conflict(order));
   });
+  matching_engines &= select_mass_cancel_engines(request.order_id);
+  if ((matching_engines & blocked_engines).any()) {
+    holds_.add_blocked_reduction(held.position, context_.now.monotonic);
+  }
+  orders_.cancel_known_orders(request.order_id, *filter, held.position,
+                              matching_engines & ~blocked_engines);
+}
+
+EngineSet ReductionScheduler::find_held_order_engines(const ClientRequest& mass_cancel) const {
+  if (conflicts_.has_ambiguous_request()) {
+    return context_.get_all_engines();
+  }
+  EngineSet engines;
+  for (const Symbol& symbol : conflicts_.list_selected_symbols(mass_cancel)) {
+    const Instrument* const instrument = context_.reference_data.find_instrument(symbol);
+    if (instrument == nullptr) {
+      return context_.get_all_engines();  // The stream may yet list it, at any engine.
+    }
+    engines.set(to_underlying(instrument->engine_id));
+  }
+  return engines;
 }
 
 EngineSet ReductionScheduler::select_mass_cancel_engines(OrderId order_id) const {

@@ -62,6 +62,8 @@ class ReductionScheduler {
 
  private:
   [[nodiscard]] bool has_conflict(const Order& order) const;
+  /// Returns the engines at which a held Enter or Replace may add an order to those selected.
+  [[nodiscard]] EngineSet find_held_order_engines(const ClientRequest& mass_cancel) const;
   /// Applies a valid Mass Cancel at `engines`. Returns whether every engine has had it.
   bool continue_mass_cancel(const ClientRequest& request, EngineSet engines);
   /// Returns the restated engines at which no earlier session has used `order_id` or a higher id.

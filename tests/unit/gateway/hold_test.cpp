@@ -178,11 +178,11 @@ TEST_F(HoldTest, OrderAlsoWaitsForAGapThatOpensAfterItsArrival) {
 
 TEST_F(HoldTest, SilentStreamRefusesOrdersButNotCancels) {
   TestClient client = start_session();
-  client.execute_requests(make_buy(1, 1), make_buy(2, 1));
+  client.execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol));
   get_cluster().set_drop_filter(select_stream(kGateway0));
   get_cluster().run_for(config.stream.silence_timeout);
   EXPECT_THAT(client.execute_requests(make_buy(3, 1), make_cancel(1), ouch::MassCancel{OrderId{4}}),
-              ElementsAre("canceled 1 1 U", "canceled 2 1 U"));
+              testing::UnorderedElementsAre("canceled 1 1 U", "canceled 2 1 U"));
   EXPECT_THAT(client.receive_packets(config.gateway.gap_timeout),
               ElementsAre("rejected 3 stream_gap", "mass canceled 4"));
   EXPECT_STREQ(get_cluster().get_gateway(0).metrics.get_state(), "stream-gap");

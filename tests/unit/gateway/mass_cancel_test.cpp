@@ -53,9 +53,9 @@ TEST_F(MassCancelAnswerTest, IgnoresALateRejectOfTheSameNumberOnThePreviousDay) 
   ASSERT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
   client.send_requests(ouch::MassCancel{OrderId{3}});
   get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
-  EXPECT_THAT(client.receive_packets(), ElementsAre("mass canceled 3"));
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
   get_cluster().set_delay_filter({});
-  EXPECT_THAT(client.receive_packets(), ElementsAre("canceled 1 1 U"));
+  EXPECT_THAT(client.receive_packets(), ElementsAre("canceled 1 1 U", "mass canceled 3"));
 }
 
 TEST_F(MassCancelAnswerTest, DoesNotWaitForAnEngineWhoseOrdersAreClosed) {

@@ -319,7 +319,7 @@ TEST_F(OrderTest, OverloadedEngineRefusesOrdersAndMergesCancels) {
   get_cluster().set_drop_filter({});
   Packets packets = client.receive_packets(1s);
   std::erase_if(packets, [](const std::string& packet) { return packet.starts_with("accepted"); });
-  EXPECT_THAT(packets, ElementsAre("mass canceled 111602", "canceled 1 1 U", "canceled 2 1 U",
+  EXPECT_THAT(packets, ElementsAre("canceled 1 1 U", "canceled 2 1 U", "mass canceled 111602",
                                    "canceled 1 998 U"));
 }
 

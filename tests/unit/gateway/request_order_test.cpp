@@ -443,6 +443,101 @@ TEST_F(RequestOrderTest, NoReplacementSurvivesAnEarlierMassCancelInAnOverload) {
               ElementsAre("balance 1000 reserved 0 filled 0"));
 }
 
+class AtomicMassCancelTest : public RequestOrderTest {
+ protected:
+  /// Returns the highest count among the replicas of engine 0.
+  std::uint64_t count_engine_requests() {
+    std::uint64_t request_count = 0;
+    for (auto& [node_id, process] : get_cluster().get_processes()) {
+      if (node_id.role == Role::kEngine && node_id.index == 0) {
+        request_count = std::max(request_count, process.metrics.get_value("engine_requests_total"));
+      }
+    }
+    return request_count;
+  }
+};
+
+TEST_F(AtomicMassCancelTest, IsOneRequestDuringALogin) {
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1), make_buy(3, 1),
+                                   make_buy(4, 1, 100, kEngine1Symbol));
+  delay_engine(1);
+  TestClient client = start_login();
+  client.send_requests(make_mass_cancel(5));
+  EXPECT_THAT(client.receive_packets(300ms), Contains("canceled 3 1 U"));
+  EXPECT_EQ(count_engine_requests(), 4);
+  EXPECT_THAT(release_engine(client, 300ms),
+              ElementsAre(testing::_, "canceled 4 1 U", "mass canceled 5"));
+  EXPECT_EQ(count_engine_requests(), 4);
+}
+
+TEST_F(AtomicMassCancelTest, IsOneRequestAtAnOverloadedEngineHoweverOftenItIsRepeated) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1), make_buy(2, 1), make_buy(3, 1));
+  overload_engine();
+  const std::uint64_t flood_count = get_metric("gateway_orders_approved_total") - 3;
+  for (std::uint32_t order_id = 4; order_id < 100; ++order_id) {
+    client.send_requests(make_mass_cancel(order_id));
+  }
+  client.receive_packets();
+  EXPECT_THAT(release_engine(client, 300ms),
+              ElementsAre("canceled 1 1 U", "canceled 2 1 U", "canceled 3 1 U", "mass canceled 4"));
+  EXPECT_EQ(count_engine_requests(), flood_count + 4);
+}
+
+TEST_F(AtomicMassCancelTest, FollowsTheMergedModifiesThatChangeItsSelection) {
+  genesis.accounts[0].balance = Money{1'000'000};
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 1000), make_sell(2, 10), make_sell(3, 10));
+  overload_engine();
+  for (Quantity quantity = 999; quantity > 500; --quantity) {
+    client.send_requests(make_cancel(1, quantity));
+  }
+  client.execute_requests(make_modify(1, Side::kSellShort, 7), make_mass_cancel(4, Side::kSell));
+  const Packets packets = release_engine(client, 300ms);
+  ASSERT_GE(packets.size(), 4);
+  EXPECT_THAT(
+      Packets(packets.end() - 4, packets.end()),
+      ElementsAre("modified 1 T 7", "canceled 2 10 U", "canceled 3 10 U", "mass canceled 4"));
+}
+
+TEST_F(AtomicMassCancelTest, OvertakesAHeldOrderOnlyAtOtherEnginesAndDoesNotFundIt) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 2), make_buy(2, 2), make_buy(3, 3, 100, kEngine1Symbol),
+                          make_buy(4, 3, 100, kEngine1Symbol));
+  delay_engine(1);
+  EXPECT_THAT(client.execute_requests(make_cancel(3), make_buy(5, 3, 100, kEngine1Symbol),
+                                      make_buy(6, 1, 100, kEngine1Symbol), make_mass_cancel(7)),
+              ElementsAre("canceled 1 2 U", "canceled 2 2 U"));
+  EXPECT_EQ(count_engine_requests(), 3);
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("canceled 3 3 U", "accepted 5 3", "rejected 6 insufficient_balance",
+                          "canceled 4 3 U", "canceled 5 3 U", "mass canceled 7"));
+}
+
+TEST_F(AtomicMassCancelTest, WaitsForAHeldOrderThatItSelectsAtTheSameEngine) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 2), make_buy(2, 8, 100, kEngine1Symbol));
+  delay_engine(1);
+  EXPECT_THAT(client.execute_requests(make_cancel(2), make_buy(3, 8), make_mass_cancel(4)),
+              IsEmpty());
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("canceled 2 8 U", "accepted 3 8", "canceled 1 2 U", "canceled 3 8 U",
+                          "mass canceled 4"));
+  EXPECT_EQ(count_engine_requests(), 3);
+}
+
+TEST_F(AtomicMassCancelTest, DoesNotWaitOutAGapBehindAnOrderThatItSelects) {
+  config.gateway.gap_timeout = 1s;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1), make_buy(2, 1));
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  get_cluster().run_for(config.stream.silence_timeout);
+  client.send_requests(make_buy(3, 1), make_mass_cancel(4));
+  EXPECT_THAT(client.receive_packets(60ms), ElementsAre("rejected 3 stream_gap", "canceled 1 1 U",
+                                                        "canceled 2 1 U", "mass canceled 4"));
+  EXPECT_EQ(count_engine_requests(), 3);
+}
+
 TEST_F(RequestOrderTest, DisconnectDuringALoginRejectsOrdersButKeepsCancels) {
   start_session().execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol));
   delay_engine(1);
