@@ -6,6 +6,7 @@ install(TARGETS kestrel kestrel-fix)
 install(DIRECTORY config/ DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
+install(FILES src/fix/dictionary/LICENSE TYPE DOC RENAME LICENSE.quickfix)
 # The manual links to these references.
 file(GLOB_RECURSE reference_paths RELATIVE ${PROJECT_SOURCE_DIR} src/README.md tools/README.md)
 foreach(path IN LISTS reference_paths ITEMS clients/README.md)
@@ -23,6 +24,7 @@ if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
   set(CPACK_DEBIAN_PACKAGE_SECTION net)
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+  set(CPACK_DEBIAN_PACKAGE_RECOMMENDS python3)  # For the Python client and the examples.
   # What find_package(kestrel) needs. A host that only runs nodes does not.
   set(CPACK_DEBIAN_PACKAGE_SUGGESTS
       "libboost1.81-dev, libexpected-dev, libfmt-dev, libsodium-dev, libspdlog-dev, pkg-config")

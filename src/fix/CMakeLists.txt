@@ -17,7 +17,6 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dictionary/FIX44.
 file(READ dictionary/FIX44.xml dictionary)
 file(CONFIGURE OUTPUT generated/fix44.inc CONTENT "R\"xml(@dictionary@)xml\"\n" @ONLY)
 target_include_directories(kestrel_fix_engine PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
-install(FILES dictionary/LICENSE TYPE DOC RENAME LICENSE.quickfix)
 
 kestrel_add_library(fix kestrel_client kestrel_fix_engine kestrel_io SQLiteCpp)
 

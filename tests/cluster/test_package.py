@@ -61,6 +61,11 @@ def test_find_package_builds_a_working_client(prefix, tmp_path, start_exchange):
     assert result.stdout == "accepted\n"
 
 
+def test_documentation_is_only_in_the_directory_of_the_package(prefix):
+    assert [path.name for path in (prefix / "share/doc").iterdir()] == ["kestrel"]
+    assert (prefix / "share/doc/kestrel/LICENSE.quickfix").exists()
+
+
 def test_package_has_the_python_client_and_the_release_notes(prefix):
     directory = prefix / "lib/python3/dist-packages"
     assert f"/usr/{directory.relative_to(prefix)}" in run_program(
