@@ -196,30 +196,29 @@ void add_backup_command(CLI::App& parent) {
 }
 
 void add_restore_command(CLI::App& parent) {
-  struct RestoreOptions {
-    fs::path directory;
-    fs::path backup_directory;
-    LaunchOptions launch;
-    unsigned min_generation = 0;
-  };
+  const auto backup_directory = std::make_shared<fs::path>();
   const auto options = std::make_shared<RestoreOptions>();
   auto& command =
       *parent.add_subcommand("restore", "Create a cluster that continues from a backup");
   command.add_option("DIR", options->directory, "Cluster directory to create")->required();
-  command.add_option("BACKUP", options->backup_directory, "Written by `kestrel cluster backup`")
+  command.add_option("BACKUP", *backup_directory, "Written by `kestrel cluster backup`")
       ->required();
   command.add_option("--host", options->launch.host,
                      "Host name; default: by this machine's addresses");
+  command
+      .add_option("--hosts", options->host_entries,
+                  "New hosts, as for `init`; each replaces the config's host at the same index")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   add_generation_option(command, options->min_generation);
-  set_action(command, [options] {
-    return restore_backup(options->backup_directory, options->directory, options->launch,
-                          options->min_generation)
-        .map([&](const BackupSummary& summary) {
-          print_warnings(summary.warnings);
-          fmt::print("{} continues after sequence {}. Later events and all open orders are void.\n",
-                     options->directory.string(), summary.last_sequence);
-          fmt::print("It starts generation {}.\n", summary.next_generation);
-        });
+  set_action(command, [options, backup_directory] {
+    return restore_backup(*backup_directory, *options).map([&](const BackupSummary& summary) {
+      print_warnings(summary.warnings);
+      fmt::print("{} continues after sequence {}. Later events and all open orders are void.\n",
+                 options->directory.string(), summary.last_sequence);
+      fmt::print("It starts generation {}. The market is halted until `kestrel market resume`.\n",
+                 summary.next_generation);
+    });
   });
 }
 

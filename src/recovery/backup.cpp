@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/layout_changes.h"
 #include "cluster/node_actions.h"
 #include "config/credentials.h"
 #include "config/deployment_file.h"
@@ -141,10 +142,20 @@ Result<> restore_audit_record(const LocalCluster& cluster, const fs::path& sourc
   return {};
 }
 
+/// Fails if a node answers at a host of the config in `directory`, and otherwise replaces the
+/// hosts.
+Result<> move_config_to_hosts(const fs::path& directory,
+                              std::span<const std::string> host_entries) {
+  KESTREL_RETURN_IF_ERROR(load_layout(directory).and_then(check_no_node_answers));
+  auto layout = load_unresolved_layout(directory);
+  KESTREL_RETURN_IF_ERROR(layout);
+  KESTREL_RETURN_IF_ERROR(replace_hosts(*layout, host_entries));
+  return write_config(std::move(*layout));
+}
+
 Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
-                                             const fs::path& directory,
-                                             const LaunchOptions& options,
-                                             unsigned min_generation) {
+                                             const RestoreOptions& restore_options) {
+  const auto& [directory, options, min_generation, host_entries] = restore_options;
   const auto describe_damage = [&](const Error& error) {
     return Error{fmt::format("cannot restore {}: {}", backup_directory.string(), error.message)};
   };
@@ -153,6 +164,9 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   KESTREL_RETURN_IF_ERROR(read_original_config(backup_directory).and_then([&](const auto& text) {
     return replace_whole_file(directory / kConfigFileName, text, kPublicFileMode);
   }));
+  if (!host_entries.empty()) {
+    KESTREL_RETURN_IF_ERROR(move_config_to_hosts(directory, host_entries));
+  }
   const auto identity_key = load_identity_key(backup_directory / kSecretsName);
   KESTREL_RETURN_IF_ERROR(identity_key);
   const auto cluster = load_layout(directory).and_then([&](Deployment layout) {
@@ -244,8 +258,9 @@ Result<BackupSummary> create_backup(const LocalCluster& cluster, const fs::path&
   return summary;
 }
 
-Result<BackupSummary> restore_backup(const fs::path& backup_directory, const fs::path& directory,
-                                     const LaunchOptions& options, unsigned min_generation) {
+Result<BackupSummary> restore_backup(const fs::path& backup_directory,
+                                     const RestoreOptions& options) {
+  const fs::path& directory = options.directory;
   // Directories, mount points and links may be prepared, so that each node is on its own disk.
   if (const auto files = list_data_files(directory); !files.empty()) {
     return make_error(
@@ -253,9 +268,8 @@ Result<BackupSummary> restore_backup(const fs::path& backup_directory, const fs:
         "interrupted",
         files.front().string(), directory.string());
   }
-  return create_directory_with(directory, [&] {
-    return fill_cluster_directory(backup_directory, directory, options, min_generation);
-  });
+  return create_directory_with(directory,
+                               [&] { return fill_cluster_directory(backup_directory, options); });
 }
 
 }  // namespace kestrel

@@ -21,11 +21,16 @@ struct BackupSummary {
 [[nodiscard]] Result<BackupSummary> create_backup(const LocalCluster& cluster,
                                                   const std::filesystem::path& backup_directory);
 
-/// Verifies the backup, and creates a cluster in `directory` that continues from it, in a
-/// generation of at least `min_generation`. It replaces no other cluster's data.
+struct RestoreOptions {
+  std::filesystem::path directory;  // Of the cluster to create.
+  LaunchOptions launch;
+  unsigned min_generation = 0;
+  std::vector<std::string> host_entries;  // If not empty, the argument of replace_hosts.
+};
+
+/// Verifies the backup, and creates a cluster that continues from it, with a market halt. It
+/// replaces no other cluster's data.
 [[nodiscard]] Result<BackupSummary> restore_backup(const std::filesystem::path& backup_directory,
-                                                   const std::filesystem::path& directory,
-                                                   const LaunchOptions& options,
-                                                   unsigned min_generation);
+                                                   const RestoreOptions& options);
 
 }  // namespace kestrel

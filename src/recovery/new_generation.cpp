@@ -328,11 +328,11 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
   const auto earlier_genesis =
       load_earlier_genesis(cluster, sources.sequencer_directories, genesis.generation);
   KESTREL_RETURN_IF_ERROR(earlier_genesis);
-  auto state =
-      recover_surviving_state(deployment.cluster, *earlier_genesis ? **earlier_genesis : genesis,
-                              sources.sequencer_directories,
-                              {read_audited_requests(sources.audit_directories),
-                               sources.is_backup || has_quorum(sources.sequencer_directories)});
+  auto state = recover_surviving_state(
+      deployment.cluster, *earlier_genesis ? **earlier_genesis : genesis,
+      sources.sequencer_directories,
+      {read_audited_requests(sources.audit_directories),
+       sources.is_backup || has_quorum(sources.sequencer_directories), sources.is_backup});
   KESTREL_RETURN_IF_ERROR(state);
   const unsigned next_generation =
       std::max<unsigned>(genesis.generation, highest_generation->value_or(0)) + 1;

@@ -14,7 +14,9 @@ struct GenerationSources {
   std::vector<std::filesystem::path> sequencer_directories;  // If empty, all three replicas'.
   std::vector<std::filesystem::path> audit_directories;
   unsigned min_generation = 0;
-  bool is_backup = false;  // The only sequencer directory is a backup's, whose whole log counts.
+  /// The only sequencer directory is a backup's, whose whole log counts. It can lack later kills
+  /// and limits, so the generation starts with a market halt.
+  bool is_backup = false;
 };
 
 /// Derives a generation above every one that this host has run. Fails if any node of the cluster is

@@ -138,7 +138,7 @@ Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) 
 }
 
 /// No order survives, so no reservation does, and each kill and close is complete.
-Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
+Genesis make_genesis(const ExchangeState& state, std::size_t engine_count, bool halts_market) {
   const ReferenceData& data = state.get_reference_data();
   const RiskSettings& risk = data.get_risk_settings();
   Genesis genesis{
@@ -148,7 +148,12 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
       .firms = {risk.get_firms().begin(), risk.get_firms().end()},
       .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count),
       .reference_events = risk.list_genesis_events()};
-  data.get_trading_data().append_genesis_events(genesis.instruments, genesis.reference_events);
+  TradingData trading_data = data.get_trading_data();
+  if (halts_market) {
+    trading_data.apply_event(make_event(EventType::kTradingAction, kNoAccount,
+                                        TradingAction{.kind = TradingAction::Kind::kHalt}));
+  }
+  trading_data.append_genesis_events(genesis.instruments, genesis.reference_events);
   data.get_operator_table().append_genesis_events(genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
@@ -237,7 +242,8 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   result.checkpoint_sequence = first_sequence ? *first_sequence - 1 : result.last_sequence;
   std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
 
-  Genesis& genesis = result.next_genesis = make_genesis(state, context.config.engine_count);
+  Genesis& genesis = result.next_genesis =
+      make_genesis(state, context.config.engine_count, options.halts_market);
   requests.copy_to_genesis(genesis);
   genesis.previous_last_sequences = context.genesis.previous_last_sequences;
   genesis.previous_last_sequences.push_back(result.last_sequence);

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from kestrel_client.messages import AccountQuery, AccountQueryResponse, Executed
+from support.recovery import resume_market
 from support.risk_desk import RiskDesk
 from support.session import PRICE, open_session, send_login
 
@@ -34,6 +35,7 @@ def restore_backup(cluster, backup_directory, generation):
     shutil.rmtree(cluster.directory)
     cluster.run_command("restore", backup_directory, f"--generation={generation}")
     cluster.start_nodes()
+    resume_market(cluster)
 
 
 def start_restored_exchange(start_exchange, backup_directory, generation):

@@ -163,7 +163,7 @@ def test_backup_has_the_kill_that_only_the_sequencer_records(start_exchange, tmp
         node.data_directory.mkdir(exist_ok=True)
     cluster.run_command("down")
     cluster.run_command("backup", tmp_path / "backup")
-    restore_backup(cluster, tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", stays_halted=True)
     cluster.start_nodes()
     record, = RiskDesk(cluster).fetch_audit_records("--limit=1")
     assert (record["sequence"], record["arguments"]["reason"]) == (sequence, "runaway")
@@ -197,7 +197,7 @@ def test_kill_record_of_an_earlier_release_is_kept(start_exchange, tmp_path, loc
         cluster.run_command("backup", tmp_path / "backup")
         if procedure == "backup":
             path.unlink()
-        restore_backup(cluster, tmp_path / "backup")
+        restore_backup(cluster, tmp_path / "backup", stays_halted=True)
     elif procedure == "new-generation":
         start_new_generation(cluster, "--generation=1")
     cluster.start_nodes()
@@ -228,7 +228,7 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(
     cluster.run_command("down", "--force")
     if procedure == "backup":
         cluster.run_command("backup", tmp_path / "backup")
-        restore_backup(cluster, tmp_path / "backup")
+        restore_backup(cluster, tmp_path / "backup", stays_halted=True)
     elif procedure == "new-generation":
         start_new_generation(cluster, "--generation=1")
     for _ in range(2):  # A restart adds no row.

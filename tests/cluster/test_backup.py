@@ -5,10 +5,12 @@ import shutil
 
 import pytest
 
-from support.cluster import kill_nodes, run_kestrel
+from kestrel_client import RejectReason
+from support.cluster import Cluster, kill_nodes, run_kestrel
 from support.hosts import Hosts
+from support.recovery import expect_failure, resume_market
 from support.risk_desk import RiskDesk
-from support.session import BALANCE, FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, open_session
+from support.session import BALANCE, FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.trader import BackgroundLoad
 from support.waiting import wait_until
 
@@ -52,6 +54,8 @@ def test_backup_under_load_restores_everything_confirmed_before_it(start_exchang
     assert desk.fetch_json(DEPOSIT) == deposit | {"duplicate": True}
     session = open_session(cluster)
     assert session.query_balance().balance == BALANCE + PRICE
+    resume_market(cluster)
+    session = open_session(cluster)
     session.spend_remaining_balance(FULL_QUANTITY - 8000 + 1)
 
 
@@ -142,3 +146,30 @@ def test_other_hosts_copy_the_restored_journal(init_exchange, watch_directory, t
     hosts.start_nodes("abc")
     hosts.run_command("a", "down", "--force")
     assert RiskDesk(hosts.cluster).export_trades() == trades
+
+
+def test_restore_on_new_hosts_starts_halted(init_exchange, watch_directory, tmp_path):
+    hosts = Hosts(init_exchange, watch_directory)
+    trade_and_wait(hosts.cluster, 4, 4)
+    trades = RiskDesk(hosts.cluster).export_trades()
+    backup, directory = tmp_path / "backup", tmp_path / "restored"
+    hosts.run_command("a", "backup", backup)
+    RiskDesk(hosts.cluster).run_command("account kill 1")  # The backup lacks it.
+    option = "--hosts=" + ",".join(map(hosts.get_entry, "def"))
+    assert "is running at" in expect_failure("restore", directory, backup, option)
+    for name in "abc":
+        hosts.run_command(name, "down", "--force")
+    assert "expected 3, which replace a, b, c" in expect_failure(
+        "restore", directory, backup, "--hosts", hosts.get_entry("d"))
+
+    assert "halted" in run_kestrel("cluster", "restore", directory, backup, option).stdout
+    watch_directory(directory)
+    cluster = Cluster(directory)
+    assert {node["host"] for node in cluster.config["nodes"]} == set("def")
+    cluster.start_nodes()
+    assert RiskDesk(cluster).export_trades() == trades
+    for symbol in SYMBOLS:
+        open_session(cluster).expect_order_reject(RejectReason.HALTED, symbol=symbol)
+    resume_market(cluster)
+    for symbol in SYMBOLS:
+        open_session(cluster).enter_order(1, symbol=symbol)

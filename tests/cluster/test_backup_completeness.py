@@ -108,7 +108,7 @@ def test_backup_takes_each_audit_line_from_an_intact_copy(start_exchange, tmp_pa
     cluster.run_command("backup", tmp_path / "backup")
     corrupt_file(second_path, 20)
     assert "intact line at byte 0" in expect_failure("backup", cluster.directory, tmp_path / "bad")
-    restore_backup(cluster, tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", stays_halted=True)
     assert desk.fetch_audit_records() == records
 
 

@@ -15,6 +15,7 @@ from support.cluster import kill_nodes
 from support.fix import (Adapter, RawConnection, check_fields, format_time, log_on, make_cancel,
                          make_mass_cancel, make_order, make_status_request, pause_adapter, roll_day,
                          sell_single_shares, wait_for_next_second)
+from support.recovery import resume_market
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.waiting import sleep_until, wait_for_value, wait_until
@@ -37,6 +38,7 @@ def restore_backup(fix_adapter, cluster, backup_directory):
     shutil.rmtree(fix_adapter.state_directory, ignore_errors=True)
     shutil.move(saved_directory, fix_adapter.state_directory)
     cluster.start_nodes()
+    resume_market(cluster)
     fix_adapter.start_process()
 
 

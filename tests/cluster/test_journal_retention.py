@@ -274,6 +274,7 @@ def test_account_export_resumes_after_a_restore_voids_its_checkpoint(start_excha
         shutil.rmtree(cluster.directory)
         cluster.run_command("restore", tmp_path / "backup", f"--generation={generation}")
         cluster.start_nodes()
+        desk.apply_action("market resume")
 
     generate_reports(cluster, 2, account_id=1)
     generate_reports(cluster, 20_000)

@@ -1,7 +1,10 @@
 #include "cluster/layout_changes.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "cluster/host_addresses.h"
 
@@ -68,6 +71,23 @@ Result<> add_engine(Deployment& deployment, std::span<const std::string> host_en
     KESTREL_RETURN_IF_ERROR(append_node(
         deployment, make_engine_node(static_cast<EngineId>(index), replica_index), host));
   }
+  return {};
+}
+
+Result<> replace_hosts(Deployment& deployment, std::span<const std::string> host_entries) {
+  std::vector<HostConfig> hosts;
+  for (const std::string& entry : host_entries) {
+    KESTREL_RETURN_IF_ERROR(add_host(hosts, entry));
+  }
+  if (hosts.size() != deployment.hosts.size()) {
+    return make_error("--hosts has {} entries; expected {}, which replace {} in this order",
+                      hosts.size(), deployment.hosts.size(),
+                      fmt::join(deployment.hosts | std::views::transform(&HostConfig::name), ", "));
+  }
+  for (NodeConfig& node : deployment.nodes) {
+    node.host = hosts.at(deployment.find_host(node.host) - deployment.hosts.data()).name;
+  }
+  deployment.hosts = std::move(hosts);
   return {};
 }
 

@@ -19,4 +19,8 @@ namespace kestrel {
 [[nodiscard]] Result<> move_nodes(Deployment& deployment, const std::string& name,
                                   const std::string& host_entry);
 
+/// Gives each host's nodes, with their ports and paths, to the entry at the same index.
+[[nodiscard]] Result<> replace_hosts(Deployment& deployment,
+                                     std::span<const std::string> host_entries);
+
 }  // namespace kestrel

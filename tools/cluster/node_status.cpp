@@ -1,5 +1,6 @@
 #include "cluster/node_status.h"
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include "io/http_client.h"
 
@@ -27,6 +28,22 @@ Result<NodeStatus> fetch_node_status(const Deployment& deployment, const NodeCon
   } catch (const nlohmann::json::exception& error) {
     return make_error("GET /status of {} returned an invalid body: {}", name, error.what());
   }
+}
+
+Result<> check_no_node_answers(const Deployment& deployment) {
+  std::vector<std::future<bool>> answers;  // In parallel, because each can cost a timeout.
+  answers.reserve(deployment.nodes.size());
+  for (const NodeConfig& node : deployment.nodes) {
+    answers.push_back(std::async(std::launch::async,
+                                 [&] { return fetch_node_status(deployment, node).has_value(); }));
+  }
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    if (const NodeConfig& node = deployment.nodes[index]; answers[index].get()) {
+      return make_error("{} is running at {}; stop every node of that cluster first",
+                        format_node_name(node.id), deployment.get_address(node));
+    }
+  }
+  return {};
 }
 
 }  // namespace kestrel

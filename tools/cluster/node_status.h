@@ -32,4 +32,7 @@ inline constexpr Duration kSlowStatusTimeout = 5s;
 [[nodiscard]] Result<NodeStatus> fetch_node_status(const Deployment& deployment,
                                                    const NodeConfig& node, Duration timeout = 1s);
 
+/// Fails if any node answers at its configured address. Silence does not show that it has stopped.
+[[nodiscard]] Result<> check_no_node_answers(const Deployment& deployment);
+
 }  // namespace kestrel

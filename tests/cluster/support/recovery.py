@@ -4,6 +4,7 @@ import pathlib
 import re
 
 from .cluster import run_kestrel
+from .risk_desk import RiskDesk
 from .session import PRICE, open_session
 
 SMALL_JOURNALS = ["replication.segment_bytes=131072", "replication.checkpoint_interval_bytes=32768"]
@@ -25,13 +26,20 @@ def parse_sequence(output):
     return int(re.search(r"(?:stream|survives) through sequence (\d+)", output)[1])
 
 
-def restore_backup(cluster, backup, *options):
+def resume_market(cluster):
+    """End the halt with which a restored cluster starts."""
+    RiskDesk(cluster).apply_action("market resume")
+
+
+def restore_backup(cluster, backup, *options, stays_halted=False):
     """Follow the runbook on a cluster of one host."""
     cluster.run_command("down")
     old_count = len(list(cluster.directory.parent.glob("old-*")))
     cluster.directory.rename(cluster.directory.with_name(f"old-{old_count}"))
     cluster.run_command("restore", backup, *options)
     cluster.start_nodes()
+    if not stays_halted:
+        resume_market(cluster)
 
 
 def start_new_generation(cluster, *options):
