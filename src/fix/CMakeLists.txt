@@ -21,6 +21,6 @@ target_include_directories(kestrel_fix_engine PRIVATE ${CMAKE_CURRENT_BINARY_DIR
 kestrel_add_library(fix kestrel_client kestrel_fix_engine kestrel_io SQLiteCpp)
 
 # A separate executable, so that nodes do not load QuickFIX and its dependencies.
-add_executable(kestrel-fix main/main.cpp)
+add_executable(kestrel-fix main/main.cpp main/system_runtime.cpp)
 target_link_libraries(kestrel-fix PRIVATE kestrel_fix kestrel_io CLI11::CLI11)
 target_compile_definitions(kestrel-fix PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")

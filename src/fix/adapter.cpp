@@ -21,89 +21,119 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 }  // namespace
 
 void Adapter::on_connect(ConnectionId connection_id, ClockReading now) {
-  sockets_[connection_id] =
-      &connections_.emplace_back(context_, transport_.get_peer_address(connection_id),
-                                 now.monotonic - transport_.get_connection_age(connection_id));
+  const ConnectionKey key{++accept_count_};
+  const MonotonicTime connect_time = now.monotonic - transport_.get_connection_age(connection_id);
+  const auto result = entries_.try_emplace(
+      key, key, connection_id, context_, transport_.get_peer_address(connection_id), connect_time);
+  sockets_[connection_id] = &result.first->second;
+  ready_keys_.insert(key);
 }
 
 void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading /*now*/) {
-  sockets_.at(connection_id)->on_data(bytes);
+  wake_connection(*sockets_.at(connection_id)).on_data(bytes);
+}
+
+void Adapter::on_writable(ConnectionId connection_id) {
+  wake_connection(*sockets_.at(connection_id));
 }
 
 void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
-  sockets_.extract(connection_id).mapped()->on_disconnect();
+  wake_connection(*sockets_.extract(connection_id).mapped()).on_disconnect();
 }
 
-std::vector<pollfd> Adapter::list_gateway_poll_entries() {
-  std::vector<pollfd> entries;
-  for (Connection& connection : connections_) {
-    if (const Session* session = connection.get_session(); session && !connection.is_finished()) {
-      entries.push_back(session->get_poll_entry());
-    }
+Connection& Adapter::wake_connection(Entry& entry) {
+  if (ready_keys_.insert(entry.key).second && timers_.erase({entry.poll_time, entry.key}) > 0) {
+    entry.connection.on_idle_period(drain_time_);
   }
-  return entries;
-}
-
-bool Adapter::has_pending_work() const {
-  return std::ranges::any_of(connections_, &Connection::has_pending_work);
+  return entry.connection;
 }
 
 void Adapter::start_round() {
   const ClockReading previous_time = std::exchange(context_.now, context_.runtime.read_clocks());
   if (context_.now.monotonic - previous_time.monotonic >= kMinPause) {
-    for (Connection& connection : connections_) {
-      connection.on_adapter_pause();
+    for (auto& [key, entry] : entries_) {
+      wake_connection(entry).on_adapter_pause();
     }
+  }
+  while (!timers_.empty() && timers_.begin()->first <= context_.now.monotonic) {
+    wake_connection(entries_.at(timers_.begin()->second));
   }
 }
 
 Result<> Adapter::finish_round() {
-  for (const auto& [connection_id, connection] : sockets_) {
-    connection->on_socket_checked(transport_.has_unread_input(connection_id));
+  for (const ConnectionKey key : context_.runtime.list_ready_keys()) {
+    wake_connection(entries_.at(key));
+  }
+  std::vector<Entry*> batch;
+  for (const ConnectionKey key : std::exchange(ready_keys_, {})) {
+    Entry& entry = *batch.emplace_back(&entries_.at(key));
+    if (entry.connection.has_socket()) {
+      entry.connection.on_socket_checked(transport_.has_unread_input(entry.connection_id));
+    }
   }
   activation_time_ = {};
-  for (Connection& connection : connections_) {
-    poll_gateway(connection);
+  int busy_count = 0;
+  for (Entry* entry : batch) {
+    poll_gateway(*entry);
+    busy_count += entry->connection.is_busy() ? 1 : 0;
   }
-  const auto busy_count =
-      static_cast<int>(std::ranges::count_if(connections_, &Connection::is_busy));
   context_.slice_size =
       std::clamp(kRoundSize / std::max(busy_count, 1), kMinSliceSize, kMaxSliceSize);
-  for (Connection& connection : connections_) {
-    connection.on_poll();
-    if (Session* session = connection.get_session()) {
+  for (Entry* entry : batch) {
+    entry->connection.on_poll();
+    if (Session* session = entry->connection.get_session()) {
       session->save_state();
     }
   }
   KESTREL_RETURN_IF_ERROR(context_.database.commit());
-  for (Connection& connection : connections_) {
-    if (Session* session = connection.get_session()) {
+  for (Entry* entry : batch) {
+    if (Session* session = entry->connection.get_session()) {
       session->flush_gateway_output();
-      if (connection.is_finished()) {
+      if (entry->connection.is_finished()) {
         session->close_gateway();  // Cancel on disconnect must not wait for the FIX output.
+      } else {
+        session->watch_gateway(entry->key);
       }
     }
   }
-  for (const auto& [connection_id, connection] : sockets_) {
-    flush_socket(connection_id, *connection);
+  for (Entry* entry : batch) {
+    if (entry->connection.has_socket()) {
+      flush_socket(entry->connection_id, entry->connection);
+    }
+    update_metrics(*entry);
+    schedule_connection(*entry);
   }
-  std::erase_if(sockets_, [](const auto& entry) { return !entry.second->has_socket(); });
-  connections_.remove_if([](const Connection& connection) {
-    return connection.is_finished() && !connection.has_socket();
-  });
-  update_metrics();
   return {};
 }
 
-void Adapter::close_connections(const std::string& reason) {
-  for (Connection& connection : connections_) {
-    connection.close(reason);
+void Adapter::schedule_connection(Entry& entry) {
+  const Connection& connection = entry.connection;
+  const ConnectionKey key = entry.key;
+  if (connection.is_finished() && !connection.has_socket()) {
+    keys_by_username_.erase({entry.username, key});
+    ready_keys_.erase(key);
+    entries_.erase(key);
+  } else if (connection.has_pending_work()) {
+    ready_keys_.insert(key);
+  } else if (!ready_keys_.contains(key)) {
+    entry.poll_time =
+        std::max(connection.get_poll_deadline(), context_.now.monotonic + kTimerInterval);
+    timers_.emplace(entry.poll_time, key);
   }
 }
 
-void Adapter::poll_gateway(Connection& connection) {
+void Adapter::close_connections(const std::string& reason) {
+  for (auto& [key, entry] : entries_) {
+    if (!entry.connection.is_closed()) {
+      wake_connection(entry).close(reason);
+    }
+  }
+}
+
+void Adapter::poll_gateway(Entry& entry) {
+  Connection& connection = entry.connection;
   if (const Logon* logon = connection.read_logon()) {
-    start_session(connection, logon->credentials);
+    start_session(entry, logon->credentials);
   }
   Session* const session = connection.get_session();
   if (session != nullptr && !connection.is_finished()) {
@@ -119,9 +149,14 @@ void Adapter::poll_gateway(Connection& connection) {
 
 /// A login at a gateway takes the account, so it must not start for a Logon that will be refused.
 /// Logons with different passwords do not wait for each other: a wrong one cannot block a login.
-void Adapter::start_session(Connection& connection, const LogonCredentials& credentials) {
-  for (Connection* other : find_connections(credentials.username)) {
+void Adapter::start_session(Entry& entry, const LogonCredentials& credentials) {
+  Connection& connection = entry.connection;
+  for (Entry* other_entry : find_sessions(credentials.username)) {
+    Connection* const other = &other_entry->connection;
     if (other->is_serving()) {
+      if (timers_.contains({other_entry->poll_time, other_entry->key})) {
+        other->on_idle_period(drain_time_);
+      }
       // The client may have closed that connection, behind input that is yet to be read.
       return other->get_socket_empty_time() >= connection.get_logon_time() + kCloseDelay
                  ? connection.close(kAlreadyLoggedOn)
@@ -137,6 +172,8 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
                                      context_.now.monotonic)) {
     return connection.postpone_logon("too many failed logons");
   }
+  entry.username = credentials.username;
+  keys_by_username_.emplace(entry.username, entry.key);
   connection.start_session();
 }
 
@@ -146,10 +183,10 @@ void Adapter::activate_session(Connection& connection) {
   Session& session = *connection.get_session();
   logon_throttle_.record_success(connection.get_address(),
                                  pad_text<Username>(session.get_username()).value());
-  for (Connection* other : find_connections(session.get_username())) {
-    if (other != &connection) {
-      other->close(kAlreadyLoggedOn);
-      other->discard_session();
+  for (Entry* other : find_sessions(session.get_username())) {
+    if (&other->connection != &connection) {
+      wake_connection(*other).close(kAlreadyLoggedOn);
+      other->connection.discard_session();
     }
   }
   connection.start_engine();
@@ -164,30 +201,28 @@ void Adapter::flush_socket(ConnectionId connection_id, Connection& connection) {
       connection.can_close_socket(transport_.get_unacknowledged_size(connection_id))) {
     transport_.close(connection_id);
     connection.on_socket_closed();
+    sockets_.erase(connection_id);
   } else if (const auto is_paused = connection.update_reading_pause()) {
     transport_.set_reading_paused(connection_id, *is_paused);
   }
 }
 
-void Adapter::update_metrics() {
-  std::size_t session_count = 0;
-  std::size_t unready_count = 0;
-  for (Connection& connection : connections_) {
-    if (connection.is_serving()) {
-      ++session_count;
-      unready_count += connection.get_session()->is_ready() ? 0 : 1;
-    }
-  }
-  context_.session_count.set(session_count);
-  context_.unready_session_count.set(unready_count);
+void Adapter::update_metrics(Entry& entry) {
+  const auto update_count = [](Metric& count, bool& is_counted, bool is_member) {
+    count.set(count.get_value() + (is_member ? 1 : 0) - (is_counted ? 1 : 0));
+    is_counted = is_member;
+  };
+  update_count(context_.session_count, entry.is_serving, entry.connection.is_serving());
+  update_count(context_.unready_session_count, entry.is_unready,
+               entry.is_serving && !entry.connection.get_session()->is_ready());
 }
 
-std::vector<Connection*> Adapter::find_connections(std::string_view username) {
-  std::vector<Connection*> matches;
-  for (Connection& connection : connections_) {
-    const Session* session = connection.get_session();
-    if (session != nullptr && session->get_username() == username) {
-      matches.push_back(&connection);
+std::vector<Adapter::Entry*> Adapter::find_sessions(const std::string& username) {
+  std::vector<Entry*> matches;
+  for (auto position = keys_by_username_.lower_bound({username, ConnectionKey{}});
+       position != keys_by_username_.end() && position->first == username; ++position) {
+    if (Entry& entry = entries_.at(position->second); entry.connection.get_session() != nullptr) {
+      matches.push_back(&entry);
     }
   }
   return matches;

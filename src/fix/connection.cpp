@@ -13,6 +13,7 @@ constexpr Duration kHoldTimeout = 5s;
 constexpr Duration kDrainTimeout = 30s;
 constexpr Duration kOutputStallTimeout = 2s;  // Of a closed connection.
 constexpr std::ptrdiff_t kMaxInputSize = 16 << 20;
+constexpr std::ptrdiff_t kMaxUnauthenticatedInputSize = 256 << 10;
 // After reading has stopped, an empty socket does not prove an empty send buffer for this long.
 constexpr Duration kFlowControlDelay = 5s;
 // Reports pause first, so that a slow reader's heartbeats and cancels are still processed.
@@ -25,6 +26,27 @@ Connection::Connection(AdapterContext& context, std::uint32_t address, Monotonic
       address_{address},
       logon_deadline_{context.now.monotonic + kLogonTimeout},
       socket_empty_time_{connect_time} {}
+
+void Connection::on_idle_period(MonotonicTime idle_time) {
+  if (!has_unread_input_ && socket_state_ == SocketState::kReading &&
+      idle_time >= flow_control_end_time_) {
+    socket_empty_time_ = std::max(socket_empty_time_, idle_time);
+  }
+  if (is_serving() && session_->get_tracker().is_current()) {
+    recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
+    if (session_->get_tracker().get_event_count() == 0) {
+      backlog_deadline_ = recovery_deadline_;
+    }
+  }
+}
+
+MonotonicTime Connection::get_poll_deadline() const {
+  if (!is_serving() || has_unread_input_ || last_early_number_ || !input_.is_empty() ||
+      !output_.empty() || session_->has_pending_work()) {
+    return context_.now.monotonic;
+  }
+  return std::min(session_->get_poll_deadline(), session_->get_engine()->get_poll_deadline());
+}
 
 void Connection::on_data(Bytes bytes) {
   if (is_closed()) {
@@ -98,7 +120,9 @@ void Connection::on_disconnect() {
 }
 
 std::optional<bool> Connection::update_reading_pause() {
-  const bool is_full = !is_closed() && input_.get_byte_count() >= kMaxInputSize;
+  const bool is_full =
+      !is_closed() &&
+      input_.get_byte_count() >= (is_serving() ? kMaxInputSize : kMaxUnauthenticatedInputSize);
   const SocketState state = is_full ? SocketState::kPaused : SocketState::kReading;
   return std::exchange(socket_state_, state) == state ? std::nullopt : std::optional{is_full};
 }

@@ -25,7 +25,9 @@ class Connection {
   Connection(AdapterContext& context, std::uint32_t address, MonotonicTime connect_time);
 
   void on_data(Bytes bytes);
-  /// Call in each round, after its input.
+  /// No event has been delivered since the last on_poll, and none was waiting at `idle_time`.
+  void on_idle_period(MonotonicTime idle_time);
+  /// Call in each round that runs on_poll, after its input.
   void on_socket_checked(bool has_unread_input);
   void on_output_written(std::size_t size);
   void on_disconnect();
@@ -68,7 +70,10 @@ class Connection {
   [[nodiscard]] MonotonicTime get_socket_empty_time() const { return socket_empty_time_; }
   /// Returns whether the next on_poll has work that does not wait for an event.
   [[nodiscard]] bool has_pending_work() const { return has_pending_work_; }
-  /// As above, but includes the input that has arrived since the last on_poll.
+  /// Returns when on_poll is next due without an event. That may be at once, for a connection
+  /// that is starting, recovering, backlogged or closing.
+  [[nodiscard]] MonotonicTime get_poll_deadline() const;
+  /// As has_pending_work, but includes the input that has arrived since the last on_poll.
   [[nodiscard]] bool is_busy() const {
     return has_pending_work_ ||
            (is_serving() && (!input_.is_empty() || session_->has_pending_work()));

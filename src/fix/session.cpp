@@ -63,6 +63,15 @@ void Session::poll_gateway() {
   client_.on_poll(context_.now.monotonic);
 }
 
+MonotonicTime Session::get_poll_deadline() const {
+  if (!tracker_.is_current() || client_.get_output_size() > 0) {
+    return context_.now.monotonic;
+  }
+  return std::min(client_.get_poll_deadline(), is_epoch_query_due_ && !is_market_closed_
+                                                   ? epoch_query_time_
+                                                   : MonotonicTime::max());
+}
+
 void Session::process_slice() {
   tracker_.process_slice(context_.slice_size);
   day_confirmer_.on_tracker_slice();

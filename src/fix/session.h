@@ -42,6 +42,10 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void save_state();
   /// Must directly follow a commit.
   void flush_gateway_output();
+  /// Must follow flush_gateway_output. See GatewaySocket::watch_events.
+  void watch_gateway(ConnectionKey key) {
+    socket_->watch_events(key, client_.get_output_size() > 0);
+  }
 
   [[nodiscard]] const std::string& get_username() const { return store_.get_username(); }
   [[nodiscard]] bool is_authenticated() const { return state_ == State::kAuthenticated; }
@@ -54,9 +58,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Returns whether a cancel or reduction may have yet to take effect at its engine.
   [[nodiscard]] bool has_pending_cancels();
   [[nodiscard]] auto get_stop_reason() const { return client_.get_stop_reason(); }
-  [[nodiscard]] pollfd get_poll_entry() const {
-    return socket_->get_poll_entry(client_.get_output_size() > 0);
-  }
+  /// Returns when poll_gateway next has work that does not wait for the gateway's socket.
+  [[nodiscard]] MonotonicTime get_poll_deadline() const;
 
  private:
   void on_fix_request(const Message& request, WallTime arrival_time) override;

@@ -349,7 +349,7 @@ void SessionEngine::on_poll() {
     return;
   }
   const MonotonicTime now = context_.now.monotonic;
-  const Duration silence_limit = heartbeat_interval_ * 6 / 5;  // With time for the transmission.
+  const Duration silence_limit = get_silence_limit();
   if (now - last_activity_time_ >= 2 * silence_limit) {
     return log_out(fmt::format("the client has sent nothing for {} ms", 2 * silence_limit / 1ms));
   }
@@ -357,6 +357,9 @@ void SessionEngine::on_poll() {
     return;
   }
   const bool needs_acknowledgment = store_.has_unacknowledged_reports();
+  if (!std::exchange(had_unacknowledged_reports_, needs_acknowledgment)) {
+    acknowledgment_due_time_ = now + kAcknowledgmentInterval;
+  }
   if (state_ == State::kLoggingOut && (!needs_acknowledgment || now >= logout_deadline_)) {
     spdlog::info("login {} is logged out: the client has sent a Logout", store_.get_username());
     sender_.send_session_message({{Tag::kMsgType, message_type::kLogout}});
@@ -372,9 +375,17 @@ void SessionEngine::on_poll() {
   } else if (now - sender_.get_last_output_time() >= heartbeat_interval_) {
     send_heartbeat("");
   }
-  if (!needs_acknowledgment) {
-    acknowledgment_due_time_ = now + kAcknowledgmentInterval;
+}
+
+MonotonicTime SessionEngine::get_poll_deadline() const {
+  if (state_ != State::kActive ||
+      (test_request_ ? test_request_->is_rejected : is_test_request_due_)) {
+    return context_.now.monotonic;
   }
+  const bool is_acknowledgment_due = !test_request_ && store_.has_unacknowledged_reports();
+  return std::min({sender_.get_last_output_time() + heartbeat_interval_,
+                   last_activity_time_ + get_silence_limit() * (test_request_ ? 2 : 1),
+                   is_acknowledgment_due ? acknowledgment_due_time_ : MonotonicTime::max()});
 }
 
 void SessionEngine::send_heartbeat(const std::string& test_request_id) {

@@ -65,6 +65,8 @@ class SessionEngine {
   void on_client_activity() { last_activity_time_ = context_.now.monotonic; }
   /// Runs the timers, and sends a TestRequest if one is due. Call it after each batch of messages.
   void on_poll();
+  /// Returns when on_poll next has a timer to run. Every other call may change it.
+  [[nodiscard]] MonotonicTime get_poll_deadline() const;
 
   /// A TestRequest will be sent after this call. At most one is outstanding, and the engine
   /// replaces one whose answer may never come.
@@ -104,6 +106,8 @@ class SessionEngine {
     MonotonicTime start_time;
   };
 
+  /// Includes time for the transmission.
+  [[nodiscard]] Duration get_silence_limit() const { return heartbeat_interval_ * 6 / 5; }
   void set_state(State state);
   void end_session(const std::string& reason);
   void update_acceptance(const std::string& type);
@@ -141,7 +145,8 @@ class SessionEngine {
   std::optional<TestRequest> test_request_;  // The outstanding one.
   std::int64_t test_request_serial_number_;
   bool is_test_request_due_ = false;
-  MonotonicTime acknowledgment_due_time_;  // Of the next TestRequest for unacknowledged reports.
+  bool had_unacknowledged_reports_ = false;  // At the last on_poll.
+  MonotonicTime acknowledgment_due_time_;    // Of the next TestRequest for unacknowledged reports.
 
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

@@ -103,7 +103,7 @@ def init_exchange(init_cluster, tmp_path):
     """Like `init_cluster`, with fault injection, LONG_TIMEOUTS and accounts 1 to 100."""
     def create_exchange(*settings, options=(), balance=BALANCE, account_ids=None):
         balances = dict.fromkeys(range(1, 101), balance) | dict.fromkeys(LARGE_ACCOUNT_IDS, 10**16)
-        rows = [f"{account_id},{format_price(balances[account_id])}"
+        rows = [f"{account_id},{format_price(balances.get(account_id, balance))}"
                 for account_id in account_ids or balances]
         accounts_path = tmp_path / "accounts.csv"
         accounts_path.write_text("\n".join(["account_id,balance", *rows]))

@@ -1,13 +1,16 @@
 """Times the FIX adapter. Not part of the test suite: run `pytest -s` on this file by name."""
 
 import contextlib
+import os
+import pathlib
 import statistics
 import time
 
 import pytest
 
-from support.fix import Adapter
+from support.fix import Adapter, make_order, open_connections
 from support.session import LARGE_ACCOUNT_IDS, open_session
+from support.waiting import wait_until
 
 ROUND_TRIP_COUNT = 1000
 BURST_ORDER_COUNT = 20_000
@@ -49,3 +52,46 @@ def test_print_timings(start_exchange, run_index, options):
               f"FIX {measure_round_trips(initiator.enter_order)};",
               f"burst {BURST_ORDER_COUNT / measure_seconds(enter_burst, initiator):.0f} orders/s;",
               f"failover {measure_seconds(fail_over, cluster, initiator) * 1e3:.0f} ms")
+
+
+def read_process_usage(adapter: Adapter) -> tuple[float, float]:
+    """Return the CPU seconds and the resident MiB."""
+    fields = pathlib.Path(f"/proc/{adapter.process.pid}/stat").read_text().split()
+    return ((int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"),
+            int(fields[23]) * os.sysconf("SC_PAGE_SIZE") / 2**20)
+
+
+@pytest.mark.parametrize("session_count", [400, 5000])
+@pytest.mark.parametrize("run_index", range(3))
+def test_print_session_scaling(start_exchange, run_index: int, session_count: int) -> None:
+    def enter_all_orders() -> None:
+        for connection in connections:
+            connection.send_message(make_order("all"))
+        for connection in connections:
+            connection.expect_message(ExecType=0)
+
+    def fail_over_all() -> None:
+        count = adapter.fetch_metric("fix_recoveries_total") + session_count
+        cluster.gateways[0].kill()
+        wait_until(lambda: adapter.fetch_metric("fix_recoveries_total") >= count
+                   and adapter.fetch_metric("fix_unready_sessions") == 0)
+
+    idle_seconds = 5
+    logins = range(1, session_count + 1)
+    cluster = start_exchange(account_ids=logins)
+    with contextlib.ExitStack() as stack:
+        adapter = stack.enter_context(contextlib.closing(Adapter(cluster)))
+        start_time = time.perf_counter()
+        connections = stack.enter_context(open_connections(adapter, logins))
+        logon_seconds = time.perf_counter() - start_time
+        time.sleep(1)
+        start_cpu_seconds = read_process_usage(adapter)[0]
+        time.sleep(idle_seconds)
+        cpu_seconds, resident_mib = read_process_usage(adapter)
+        round_trips = measure_round_trips(
+            lambda index: connections[index * 7 % session_count].enter_order(index))
+        print(f"\nrun {run_index}, {session_count} sessions: logon {logon_seconds:.2f} s;",
+              f"idle CPU {(cpu_seconds - start_cpu_seconds) / idle_seconds:.0%};",
+              f"{resident_mib:.0f} MiB; round trip {round_trips};",
+              f"one order each {measure_seconds(enter_all_orders):.2f} s;",
+              f"failover {measure_seconds(fail_over_all):.2f} s")

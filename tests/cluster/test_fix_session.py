@@ -12,12 +12,12 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, check_fields, format_time, log_on, log_on_with_reset,
-                         make_cancel, make_order, make_status_request, pause_adapter,
-                         sell_single_shares)
+from support.fix import (Adapter, DropCopy, RawConnection, check_fields, format_time, log_on,
+                         log_on_with_reset, make_cancel, make_order, make_status_request,
+                         open_connections, pause_adapter, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import TIMEOUT_SECONDS, wait_until
+from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
 
 
 def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
@@ -336,11 +336,37 @@ def test_signal_stops_the_adapter_once_its_cancels_have_taken_effect(fix_adapter
     assert open_session(fix_adapter.cluster).restated_orders == {}
 
 
-def test_connection_limit_is_logged_as_the_adapters_own(fix_adapter):
+@pytest.mark.parametrize("descriptor_limit, is_drop_copy, expected_text", [
+    (264, False, "100 are open, the most that RLIMIT_NOFILE allows"),
+    (1024, True, "400 are open, the most that kestrel-fix allows")])
+def test_connection_limit_is_logged_with_its_source(fix_adapter, descriptor_limit, is_drop_copy,
+                                                    expected_text):
     with contextlib.ExitStack() as stack:
+        server = DropCopy(fix_adapter.cluster) if is_drop_copy else fix_adapter
+        stack.callback(server.close)
+        server.stop_process()
+        server.command = ["prlimit", f"--nofile={descriptor_limit}", *server.command]
+        server.start_process()
         for _ in range(401):
-            stack.enter_context(RawConnection(fix_adapter).socket)
-        fix_adapter.wait_for_log_message("400 are open, the most that kestrel-fix allows")
+            stack.enter_context(RawConnection(server).socket)
+        server.wait_for_log_message(expected_text)
+
+
+def test_thousand_sessions_trade_through_a_gateway_crash(start_exchange):
+    account_ids = range(1, 1001)
+    cluster = start_exchange(account_ids=account_ids)
+    with contextlib.closing(Adapter(cluster)) as adapter, open_connections(
+            adapter, account_ids) as connections:
+        for client_order_id in ["before", "after"]:
+            for connection in connections:
+                connection.send_message(make_order(client_order_id))
+            for connection in connections:
+                connection.expect_message(ExecType=0, ClOrdID=client_order_id)
+            if client_order_id == "before":
+                cluster.gateways[0].kill()
+                wait_until(lambda: adapter.fetch_metric("fix_recoveries_total") >= 2000)
+                wait_for_value(lambda: adapter.fetch_metric("fix_unready_sessions"), 0)
+        assert adapter.fetch_metric("fix_sessions") == len(account_ids)
 
 
 def test_default_address_is_loopback(fix_adapter):

@@ -19,8 +19,11 @@ std::filesystem::path create_temporary_directory() {
 
 class FixAdapterHost::Socket final : public fix::GatewaySocket {
  public:
-  explicit Socket(FixAdapterHost& host) : host_{host} {}
-  ~Socket() override { close(); }
+  explicit Socket(FixAdapterHost& host) : host_{host} { host_.sockets_.push_back(this); }
+  ~Socket() override {
+    close();
+    std::erase(host_.sockets_, this);
+  }
 
   void connect(std::size_t gateway_index) override {
     connection_ = std::make_shared<TcpConnection>(host_.environment_);
@@ -48,11 +51,19 @@ class FixAdapterHost::Socket final : public fix::GatewaySocket {
     return buffer.first(bytes.size());
   }
 
-  pollfd get_poll_entry(bool /*has_output*/) const override { return {.fd = -1}; }
+  void watch_events(fix::ConnectionKey key, bool /*has_output*/) override { key_ = key; }
+
+  [[nodiscard]] std::optional<fix::ConnectionKey> find_ready_key() const {
+    const bool is_ready = connection_ && (connection_->take_writable_event(TcpSide::kClient) ||
+                                          connection_->has_unread_input(TcpSide::kClient) ||
+                                          connection_->is_at_end_of_stream(TcpSide::kClient));
+    return is_ready ? key_ : std::nullopt;
+  }
 
  private:
   FixAdapterHost& host_;
   TcpConnectionPointer connection_;
+  std::optional<fix::ConnectionKey> key_;
 };
 
 FixAdapterHost::FixAdapterHost(Environment& environment, std::span<TcpListener> gateways)
@@ -94,6 +105,16 @@ std::unique_ptr<fix::GatewaySocket> FixAdapterHost::create_gateway_socket() {
   return std::make_unique<Socket>(*this);
 }
 
+std::vector<fix::ConnectionKey> FixAdapterHost::list_ready_keys() {
+  std::vector<fix::ConnectionKey> keys;
+  for (const Socket* socket : sockets_) {
+    if (const auto key = socket->find_ready_key()) {
+      keys.push_back(*key);
+    }
+  }
+  return keys;
+}
+
 void FixAdapterHost::run_step() {
   if (is_down()) {
     return;
@@ -101,6 +122,7 @@ void FixAdapterHost::run_step() {
   const std::uint64_t report_count = context_->report_count.get_value();
   adapter_->start_round();
   listener_.deliver_events(*adapter_, context_->now);
+  adapter_->on_input_drained();
   if (state_ == State::kStopping) {
     adapter_->close_connections("the adapter is stopping");
   }

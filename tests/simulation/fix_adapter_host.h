@@ -44,6 +44,7 @@ class FixAdapterHost final : private fix::Runtime {
   std::uint64_t draw_run() override { return environment_.random.draw_bits() | 1; }
   std::size_t get_gateway_count() const override { return gateways_.size(); }
   std::unique_ptr<fix::GatewaySocket> create_gateway_socket() override;
+  std::vector<fix::ConnectionKey> list_ready_keys() override;
   void run_step();
   void end_process();
 
@@ -59,6 +60,7 @@ class FixAdapterHost final : private fix::Runtime {
   Poller poller_;
   std::unique_ptr<Metrics> metrics_;
   std::optional<fix::AdapterContext> context_;
+  std::vector<const Socket*> sockets_;
   std::optional<fix::Adapter> adapter_;
 };
 

@@ -6,7 +6,7 @@
 #include "cli/command_line.h"
 #include "client/client_socket.h"
 #include "fix/adapter.h"
-#include "fix/gateway_resolver.h"
+#include "fix/main/system_runtime.h"
 #include "fix/record/drop_copy_server.h"
 #include "fix/record/state_rebuild.h"
 #include "io/http_server.h"
@@ -18,7 +18,9 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr std::size_t kMaxConnectionCount = 400;  // Each needs two of 1,024 descriptors.
+constexpr std::size_t kMaxConnectionCount = 8192;
+constexpr std::size_t kMaxDropCopyCount = 400;        // Each has a thread, and runs in every round.
+constexpr std::size_t kReservedDescriptorCount = 64;  // A connection needs two of the others.
 
 struct Options {
   std::vector<std::string> gateways;
@@ -42,56 +44,12 @@ struct Options {
   bool is_fsync_disabled = false;
 };
 
-class SystemGatewaySocket final : public GatewaySocket {
- public:
-  explicit SystemGatewaySocket(std::vector<GatewayResolver>& resolvers) : resolvers_{resolvers} {}
-
-  void connect(std::size_t gateway_index) override {
-    connect_result_ = resolvers_.at(gateway_index).refresh_address().map([this](auto address) {
-      socket_.connect_to(address);
-    });
-  }
-  std::size_t write(Bytes bytes) override { return socket_.write(bytes); }
-  void close() override {
-    connect_result_ = {};
-    socket_.close();
-  }
-  Result<Bytes> read(MutableBytes buffer) override {
-    KESTREL_RETURN_IF_ERROR(connect_result_);
-    return socket_.read(buffer);
-  }
-  pollfd get_poll_entry(bool has_output) const override {
-    return socket_.get_poll_entry(has_output);
-  }
-
- private:
-  std::vector<GatewayResolver>& resolvers_;
-  ClientSocket socket_{std::vector<ClientSocket::Address>{}};
-  Result<> connect_result_;
-};
-
-class SystemRuntime final : public Runtime {
- public:
-  explicit SystemRuntime(std::vector<GatewayResolver> resolvers)
-      : resolvers_{std::move(resolvers)} {}
-
-  ClockReading read_clocks() override { return kestrel::read_clocks(); }
-  std::uint64_t draw_run() override { return 0; }  // The library then draws it.
-  std::size_t get_gateway_count() const override { return resolvers_.size(); }
-  std::unique_ptr<GatewaySocket> create_gateway_socket() override {
-    return std::make_unique<SystemGatewaySocket>(resolvers_);
-  }
-
- private:
-  std::vector<GatewayResolver> resolvers_;
-};
-
 std::atomic<bool> is_stop_requested{false};
 
 /// `Handler` is Adapter or DropCopyServer. `arguments` are the last of its constructor.
 template <typename Handler>
-Result<> serve_clients(AdapterContext& context, TcpServer& server, TlsTransport* tls,
-                       const auto&... arguments) {
+Result<> serve_clients(AdapterContext& context, const SystemRuntime& runtime, TcpServer& server,
+                       TlsTransport* tls, const auto&... arguments) {
   Handler adapter{context, tls == nullptr ? static_cast<ConnectionTransport&>(server) : *tls,
                   arguments...};
   ConnectionHandler& handler = tls == nullptr ? static_cast<ConnectionHandler&>(adapter) : *tls;
@@ -104,12 +62,14 @@ Result<> serve_clients(AdapterContext& context, TcpServer& server, TlsTransport*
   bool is_stopping = false;
   // The next process has no passwords, so this one pursues the pending cancels before it exits.
   while (!is_stopping || adapter.has_connections()) {
-    std::vector<pollfd> entries = adapter.list_gateway_poll_entries();
-    entries.push_back({server.get_descriptor(), POLLIN});
+    std::array<pollfd, 2> entries{
+        {{server.get_descriptor(), POLLIN}, {runtime.get_descriptor(), POLLIN}}};
     const Duration timeout = adapter.has_pending_work() ? 0ms : Adapter::kTimerInterval;
     ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
     adapter.start_round();
-    server.deliver_events(handler, clock);
+    if (server.deliver_events(handler, clock) != BatchStatus::kFull) {
+      adapter.on_input_drained();
+    }
     if (is_stopping) {
       adapter.close_connections("the adapter is stopping");
     }
@@ -175,9 +135,19 @@ Result<> run_adapter(const Options& options) {
   const auto address = parse_socket_address(options.address, options.port);
   KESTREL_RETURN_IF_ERROR(address);
   Metrics metrics;
-  const auto server = TcpServer::open(*address, kMaxConnectionCount, metrics);
+  const std::size_t descriptor_limit = raise_descriptor_limit();
+  if (descriptor_limit < 2 * kReservedDescriptorCount) {
+    return make_error("RLIMIT_NOFILE is {}; kestrel-fix needs at least {}", descriptor_limit,
+                      2 * kReservedDescriptorCount);
+  }
+  const std::size_t own_limit = options.is_drop_copy ? kMaxDropCopyCount : kMaxConnectionCount;
+  const std::size_t max_connection_count =
+      std::min(own_limit, (descriptor_limit - kReservedDescriptorCount) / 2);
+  const auto server = TcpServer::open(*address, max_connection_count, metrics);
   KESTREL_RETURN_IF_ERROR(server);
-  (*server)->set_limit_source("kestrel-fix");
+  if (max_connection_count == own_limit) {
+    (*server)->set_limit_source("kestrel-fix");
+  }
   std::optional<TlsTransport> tls;
   if (!options.tls_key_path.empty()) {
     auto tls_context = TlsContext::open(options.tls_certificate_path, options.tls_key_path);
@@ -191,7 +161,9 @@ Result<> run_adapter(const Options& options) {
                      options.is_fsync_disabled ? kWrite : kFsync);
   KESTREL_RETURN_IF_ERROR(database);
 
-  SystemRuntime runtime{std::move(*resolvers)};
+  auto epoll = Epoll::open();
+  KESTREL_RETURN_IF_ERROR(epoll);
+  SystemRuntime runtime{std::move(*resolvers), std::move(*epoll), max_connection_count};
   AdapterContext context{**database, runtime, options.currency, metrics,
                          options.reports_security_status};
   HttpServer http_server;
@@ -200,9 +172,9 @@ Result<> run_adapter(const Options& options) {
     KESTREL_RETURN_IF_ERROR(http_server.start(options.address, options.http_port));
   }
   TlsTransport* const transport = tls ? &*tls : nullptr;
-  return options.is_drop_copy
-             ? serve_clients<DropCopyServer>(context, **server, transport, options.admin_urls)
-             : serve_clients<Adapter>(context, **server, transport);
+  return options.is_drop_copy ? serve_clients<DropCopyServer>(context, runtime, **server, transport,
+                                                              options.admin_urls)
+                              : serve_clients<Adapter>(context, runtime, **server, transport);
 }
 
 void add_options(CLI::App& app, Options& options) {

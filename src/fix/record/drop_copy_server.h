@@ -24,7 +24,7 @@ class DropCopyServer final : public ConnectionHandler {
   void on_disconnect(ConnectionId connection_id, ClockReading now) override;
 
   // As in Adapter.
-  [[nodiscard]] static std::vector<pollfd> list_gateway_poll_entries() { return {}; }
+  static void on_input_drained() {}
   [[nodiscard]] bool has_pending_work() const;
   void start_round() { context_.now = context_.runtime.read_clocks(); }
   [[nodiscard]] Result<> finish_round();

@@ -101,7 +101,9 @@ def kill_nodes(nodes, signal_number=signal.SIGKILL):
     for descriptor in descriptors:
         signal.pidfd_send_signal(descriptor, signal_number)
     for descriptor in descriptors:
-        assert select.select([descriptor], [], [], TIMEOUT_SECONDS)[0], "a node did not exit"
+        poller = select.poll()  # select.select fails for a descriptor above 1023.
+        poller.register(descriptor, select.POLLIN)
+        assert poller.poll(TIMEOUT_SECONDS * 1000), "a node did not exit"
         os.close(descriptor)
 
 

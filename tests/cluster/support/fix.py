@@ -7,11 +7,13 @@ import json
 import os
 import queue
 import re
+import resource
 import signal
 import socket
 import subprocess
 import threading
 import time
+from collections.abc import Iterable, Iterator
 from xml.etree import ElementTree
 
 from kestrel_client import SystemEvent
@@ -319,6 +321,20 @@ def log_on(adapter, next_number=1, login=1, **expected_fields):
     connection = RawConnection(adapter, next_number, login).send_logon()
     connection.expect_message(MsgType="A", **expected_fields)
     return connection
+
+
+@contextlib.contextmanager
+def open_connections(adapter: Adapter, logins: Iterable[int]) -> Iterator[list[RawConnection]]:
+    """Log on all `logins` at once."""
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with contextlib.ExitStack() as stack:
+        connections = [RawConnection(adapter, login=login).send_logon() for login in logins]
+        for connection in connections:
+            stack.enter_context(connection.socket)
+        for connection in connections:
+            connection.expect_message(MsgType="A")
+        yield connections
 
 
 def log_on_with_reset(adapter):
