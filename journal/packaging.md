@@ -14,6 +14,19 @@ Checked once, beyond `test_package.py` and `test_monitoring.py`:
 | The same with `KESTREL_BUILD_SERVER`, installed, then `kestrel bench` | No violation |
 | Prometheus 2.42 with the example files | 14 targets up and no alert. After killing two replicas, NodeDown and GroupHasNoLeader fired |
 
+Checked again for 0.4.0, with the GCC build, in a new minimal Debian 12 root:
+
+| Check | Result |
+|---|---|
+| `apt install` of the .deb, then `kestrel bench` with a gateway pause and an engine crash | 29,895 acks, no violation or wrong refusal |
+| The quickstart as an unprivileged user, then a restart | The printed output; the order and the limit were still there |
+| `find_package`, FetchContent from a git URL, pip from a git URL, and a wheel | Each example had its order accepted |
+| `apt purge` | No file remained |
+| `scripts/demo` in a clone | Installed its packages and configured; the build was stopped, because it had no compiler cache |
+
+That found two faults. Neither the build's packages nor the .deb brought `python3`, which the demo and the examples run. And QuickFIX's licence was
+installed directly in `/usr/share/doc`, because its rule preceded `GNUInstallDirs`.
+
 `promtool check metrics` refused two metric names for their units, so `/metrics` now converts durations to seconds.
 The corruption alert compares its counters with 0: corruption found at startup precedes the first scrape, where
 `increase` would miss it.
