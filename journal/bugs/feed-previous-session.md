@@ -1,6 +1,6 @@
 # feed-previous-session: a replica with a new disk does not serve the previous day's feed
 
-Status: open
+Status: fixed
 
 Found by: a model tester, who requested each session from message 1 at every replica, after random faults.
 
@@ -10,8 +10,9 @@ served it. After all three disks of a group are replaced within a day, no replic
 
 Cause: `ArchiveRepair` makes its passes over one session, the current one.
 
-Fix: None. A subscriber that gets no reply asks another replica.
+Fix: A pass continues with the previous session. A replica does not know that session's length, so it copies until it has the
+End of Messages event.
 
-Test: None.
+Test: `FeedStoreTest.CopiesThePreviousSessionThroughItsLastMessage` and `test_replica_with_an_empty_disk_copies_the_previous_day_from_its_peers`.
 
-Cost: None.
+Cost: While no peer has the previous session, a replica sends each of them one request every 2 s.

@@ -4,11 +4,16 @@
 
 namespace kestrel::feed {
 
-std::optional<ArchiveRepair::Request> ArchiveRepair::find_request(const FeedStore& store) {
-  if (next_.day_number != store.get_next_position().day_number) {
+std::optional<ArchiveRepair::Request> ArchiveRepair::find_request(FeedStore& store) {
+  if (const std::uint64_t day_number = store.get_next_position().day_number;
+      day_number != day_number_) {
     *this = {};
+    next_.day_number = day_number_ = day_number;
   }
-  const std::optional<FeedPosition> hole = store.find_hole(next_.message_number);
+  std::optional<FeedPosition> hole = store.find_hole(next_);
+  if (!hole && next_.day_number == day_number_) {
+    hole = store.find_hole({day_number_ - 1});
+  }
   if (!hole) {
     *this = {};
     return std::nullopt;
@@ -25,7 +30,7 @@ void ArchiveRepair::on_reply(FeedStore& store, const Request& request, Bytes rep
       resume_number_ = std::min(resume_number_, *end_number);
     }
   }
-  const bool is_filled = store.find_hole(request.position.message_number) != request.position;
+  const bool is_filled = store.find_hole(request.position) != request.position;
   if (is_filled || ++peer_offset_ == kReplicaCount) {
     next_.message_number = is_filled ? next_.message_number + 1 : resume_number_;
     peer_offset_ = 1;

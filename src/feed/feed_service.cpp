@@ -160,7 +160,7 @@ bool FeedService::repair_archive(const std::stop_token& stop_token) {
   }
   return !deployment || server_->access_store([](FeedStore& store, FeedRole) {
     std::ignore = store.get_archive().request_sync();
-    return !store.find_hole(1);
+    return !ArchiveRepair{}.find_request(store);
   });
 }
 

@@ -178,16 +178,46 @@ std::uint64_t FeedStore::find_first_complete_number() const {
   return first.message_number;
 }
 
-std::optional<FeedPosition> FeedStore::find_hole(std::uint64_t message_number) const {
+std::uint64_t FeedStore::get_archived_end(std::uint64_t day_number) const {
+  if (day_number == next_.day_number) {
+    return open_chunk_.get_first().message_number;
+  }
+  if (day_number == 0 || day_number + 1 != next_.day_number) {
+    return 0;
+  }
+  return previous_end_.day_number == day_number ? previous_end_.message_number : UINT64_MAX;
+}
+
+bool FeedStore::is_last_message(FeedPosition position) {
+  const Chunk* const chunk = load_chunk(position);
+  std::size_t count = 0;
+  Bytes blocks = chunk == nullptr
+                     ? Bytes{}
+                     : chunk->select_blocks(position.message_number, 1, UINT16_MAX, count);
+  bool is_last = false;
+  itch::visit_message_of<itch::SystemEvent>(consume_block(blocks), [&](const auto& event) {
+    is_last = event.code == itch::SystemCode::kLastMessage;
+  });
+  return is_last;
+}
+
+std::optional<FeedPosition> FeedStore::find_hole(FeedPosition first) {
   if (!has_book() || archive_.has_write_error()) {
     return std::nullopt;
   }
-  FeedPosition first{next_.day_number, message_number};
+  const std::uint64_t day_number = first.day_number;
   // What precedes the oldest message of a nearly full archive would be trimmed again.
   if (archive_.get_size() > archive_.get_max_size() / 4 * 3) {
     first = std::max(first, archive_.find_first({}).value_or(first));
   }
-  const auto hole = archive_.find_hole(first, open_chunk_.get_first().message_number);
+  const auto hole = first.day_number == day_number
+                        ? archive_.find_hole(first, get_archived_end(day_number))
+                        : std::nullopt;
+  if (hole && hole->end_number == UINT64_MAX &&
+      is_last_message({day_number, hole->first.message_number - 1})) {
+    previous_end_ = hole->first;
+    return std::nullopt;
+  }
   return hole ? std::optional{hole->first} : std::nullopt;
 }
 
@@ -203,9 +233,7 @@ ByteBuffer FeedStore::export_chunk(FeedPosition position) {
 Result<std::uint64_t> FeedStore::import_chunk(Bytes encoded) {
   const auto chunk = Chunk::decode(encoded, genesis_id_);
   KESTREL_RETURN_IF_ERROR(chunk);
-  if (chunk->get_first().day_number == next_.day_number) {
-    archive_missing(*chunk, open_chunk_.get_first().message_number);
-  }
+  archive_missing(*chunk, get_archived_end(chunk->get_first().day_number));
   return chunk->get_end().message_number;
 }
 

@@ -39,8 +39,9 @@ class FeedStore {
   [[nodiscard]] std::uint64_t find_first_complete_number() const;
 
   // Copying from a peer.
-  /// Returns the start of the first hole from `message_number` on that should be filled.
-  [[nodiscard]] std::optional<FeedPosition> find_hole(std::uint64_t message_number) const;
+  /// Returns the start of the first hole from `first` on that should be filled, in the session of
+  /// `first`. The previous session ends in a hole unless the archive has its last message. Blocks.
+  [[nodiscard]] std::optional<FeedPosition> find_hole(FeedPosition first);
   /// Returns the encoded chunk that has `position`, or else the session's next one, or no bytes.
   [[nodiscard]] ByteBuffer export_chunk(FeedPosition position);
   /// Takes a peer's result of export_chunk. Returns the number that follows it.
@@ -57,6 +58,11 @@ class FeedStore {
   /// Archives the messages of `chunk` before `end_number` that the archive lacks.
   void archive_missing(const Chunk& chunk, std::uint64_t end_number);
   const Chunk& cache_chunk(Chunk chunk);
+  /// Returns the number before which the archive should have every message of the session, which is
+  /// 0 unless it is the current or the previous one.
+  [[nodiscard]] std::uint64_t get_archived_end(std::uint64_t day_number) const;
+  /// Returns whether the archive has the message at `position`, and that ends its session.
+  [[nodiscard]] bool is_last_message(FeedPosition position);
 
   std::uint8_t generation_;
   std::uint64_t genesis_id_;
@@ -68,6 +74,7 @@ class FeedStore {
   bool is_loaded_ = false;
   Chunk open_chunk_;                // Ends at `next_`.
   std::list<Chunk> cached_chunks_;  // The most recently used first.
+  FeedPosition previous_end_;       // Of an earlier session, once find_hole has read it.
   FeedPosition synced_;
   FeedPosition syncing_;
   std::uint64_t awaited_sync_count_ = 0;

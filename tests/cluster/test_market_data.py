@@ -200,6 +200,22 @@ def test_replica_with_an_empty_disk_copies_the_day_from_its_peers(start_exchange
     wait_for_value(lambda: replica.fetch_metric("feed_incomplete_messages"), 0)
 
 
+def test_replica_with_an_empty_disk_copies_the_previous_day_from_its_peers(start_exchange):
+    cluster = start_exchange(*SMALL_LOGS)
+    desk, replica = RiskDesk(cluster), cluster.nodes["engine-0-2"]
+    old_feed = wait_for_feed(desk, START_COUNT)
+    expected_messages = request_session(old_feed)
+    desk.end_day()
+    desk.start_day()
+    open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(40_000)
+    wait_for_feed(desk, START_COUNT + 40_000)
+    replica.kill()
+    shutil.rmtree(replica.data_directory)
+    cluster.start_nodes()
+    assert replica.fetch_metric("replication_installed_checkpoints_total") > 0
+    assert request_session(old_feed, replica.http_address) == expected_messages
+
+
 def test_new_day_is_a_new_session_and_the_previous_one_stays_available(cluster, desk):
     open_session(cluster).enter_order(1)
     old_feed = wait_for_feed(desk, START_COUNT + 1)

@@ -97,6 +97,29 @@ TEST(FeedStoreTest, FillsEachHoleFromThePeerThatHasIt) {
   EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 40'010)));
 }
 
+TEST(FeedStoreTest, CopiesThePreviousSessionThroughItsLastMessage) {
+  TestReplica replica;
+  TestReplica lagging_peer;
+  TestReplica peer;
+  lagging_peer.add_until(20'000);
+  peer.add_until(40'000);
+  ByteBuffer last_block;
+  append_block(last_block, to_bytes(itch::SystemEvent{.code = itch::SystemCode::kLastMessage}));
+  peer.store->add_records(last_block);
+  peer.start_session(2);
+  peer.add_until(10);
+  replica.skip_to({2, 10});
+  repair_store(replica, {&lagging_peer, nullptr});
+  EXPECT_THAT(replica.list_ranges(1, 40'000), ElementsAre(Pair(1, 20'000)));
+  repair_store(replica, {&lagging_peer, &peer});
+  replica.sync();
+  replica.restart_at({2, 10});
+  EXPECT_THAT(replica.list_ranges(1, 40'000), ElementsAre(Pair(1, 40'000)));
+  EXPECT_NE(replica.store->load_chunk({1, 40'000}), nullptr);
+  EXPECT_THAT(replica.list_ranges(2), ElementsAre(Pair(1, 10)));
+  EXPECT_FALSE(ArchiveRepair{}.find_request(*replica.store));
+}
+
 TEST(FeedStoreTest, CorruptSegmentIsNeverServedAndIsCopiedAgain) {
   TestReplica replica;
   TestReplica peer;
