@@ -142,9 +142,27 @@ of 3M orders/s that followed had 0.2% `stream_gap` rejects and a p99 of 1.2 to 3
 
 | Finding | Fix |
 |---|---|
-| At 10M orders/s one shard reported two undelivered executions of one order, and the same amount missing from `reserved`. They were of the last 0.3 s before it closed its sessions, while round trips took seconds | The bench had waited a fixed 300 ms. It now waits until the executions of earlier trades have arrived. The timing fits a false alarm, but the run has no history to prove it |
+| At 10M orders/s one shard reported two undelivered executions of one order, and the same amount missing from `reserved`. They were of the last 0.3 s before it closed its sessions, while round trips took seconds | The bench had waited a fixed 300 ms. It now waits until the executions of earlier trades have arrived. [Reproduced below](#the-two-undelivered-executions) |
 | A checker that fell behind fetched 1.2M sequences a second, less than the stream's rate. Its window stayed at the minimum, because it grew by the filtered bytes, and it slept in each round trip | It fetches as an account service does. In the last two clusters every check ended within 25 s |
 | The load thread's 1 ms tick flushed every session, whatever `--batch-delay-us` was | It skips those with a flush pending |
+
+## The two undelivered executions
+
+Two shards loaded one cluster, and the first ended while the second traded on. The old wait was restored for the first run of each row.
+
+| Gateways' input | Longest delay of an execution | The fixed wait of 300 ms | The present wait |
+|---|---|---|---|
+| From the engines, 600 ms late; the stream on time | 0.6 s | 16 and 19 P3 reports, in two runs | None, in two runs |
+| Overloaded, on 2 or 4 CPUs | 0.3 to 1.2 s at the busy shard, and 0.07 to 0.26 at the first | None in three runs, whose final balances were not checked | Not run |
+| Overloaded, with 10% loss and 40 ms of delay | 5.3 to 6.0 s at the first shard | None in two runs; the stream had gaps too | None, in two runs |
+
+The first row has both symptoms of the original: executions that "never reached the client", and a final `reserved` that is lower by exactly their value. The gateway had
+their trade reports from the stream, and the engine's responses were still on their way. With the present wait they all arrived, the last 600.97 ms after its trade. So an
+engine's link that lags the stream by 300 ms is enough for the report, and no execution is lost then. Overload on one machine delayed executions by more than that,
+but gave no report. The original run has no history, so that it had this cause remains an inference.
+
+The bench now prints `execution_delay_ms`. Its wait had two more gaps, both with a lagging checker: the backlog used up the 20 s, and a trade report that was not read yet was not
+awaited. The wait now starts once the checker has caught up.
 
 ## What stands in the way
 

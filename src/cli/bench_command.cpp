@@ -22,6 +22,7 @@ struct BenchArguments {
   std::optional<std::uint64_t> seed;
   std::string workload_name = "standard";
   std::string session_mode = "broker";
+  std::string check_time;
   std::vector<double> surge;
   std::vector<std::size_t> shard{0, 1};
   std::optional<std::uint16_t> batch_delay_us;
@@ -81,6 +82,10 @@ Result<bench::BenchOptions> resolve_options(const BenchArguments& arguments) {
   options.warmup = round_to_period(warmup_seconds);
   options.session_mode = arguments.session_mode == "broker" ? bench::SessionMode::kBroker
                                                             : bench::SessionMode::kPerAccount;
+  if (!arguments.check_time.empty()) {
+    options.check_time =
+        arguments.check_time == "after" ? bench::CheckTime::kAfter : bench::CheckTime::kDuring;
+  }
   options.workload = {.shape = *shape,
                       .rates = {rate / static_cast<double>(options.shard.count)},
                       .end_time = options.warmup + from_seconds(arguments.duration_seconds),
@@ -158,6 +163,11 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--sessions", arguments.session_mode, "Which logins to use")
       ->check(CLI::IsMember({"broker", "per-account"}))
       ->capture_default_str();
+  command
+      .add_option("--check", arguments.check_time,
+                  "Whether the checker runs during or after the load; default: after it from "
+                  "1000000 orders/s, if the messages fit in memory")
+      ->check(CLI::IsMember({"during", "after"}));
   command.add_option("--threads", options.thread_count, "Load threads; default: by free CPUs")
       ->check(CLI::Range(std::size_t{1}, bench::kMaxThreadCount));
   command.add_option("--batch-delay-us", arguments.batch_delay_us,

@@ -22,7 +22,7 @@ class ArchiveRepair {
 
  private:
   std::uint64_t day_number_ = 0;  // Of the current session.
-  FeedPosition next_;  // Earlier holes have been tried in this pass.
+  FeedPosition next_;             // Earlier holes have been tried in this pass.
   std::uint8_t peer_offset_ = 1;
   std::uint64_t resume_number_ = UINT64_MAX;  // The lowest end of the peers' chunks for this hole.
 };

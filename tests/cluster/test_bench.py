@@ -146,6 +146,22 @@ def test_shards_divide_a_running_cluster_that_has_traded(start_cluster):
     assert len(cluster.fetch_running_nodes()) == len(cluster.nodes)
 
 
+def test_shard_waits_for_executions_that_lag_the_stream(start_exchange):
+    """The other shard's orders fill resting orders until after this shard's last reply."""
+    delay_ms = 600
+    cluster = start_exchange()
+    cluster.set_fault_rules("gateway", {"sources": ["engine"], "delay_ms": delay_ms})
+    arguments = ("--config", cluster.config_path, "--yes", "--rate", 1000, "--warmup", 0)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        other_run = executor.submit(run_kestrel, "bench", *arguments, "--shard", "1/2",
+                                    "--duration", 5)
+        # The exit code covers violations. An account with a later trade has no final check.
+        result = run_kestrel("bench", "--json", *arguments, "--shard", "0/2", "--duration", 1)
+        other_run.result()
+    delays = json.loads(result.stdout)["execution_delay_ms"]
+    assert delays["max"] >= delays["last"] >= delay_ms
+
+
 def test_batch_delay_may_exceed_the_timer_interval():
     report = run_bench(*SHORT_LOAD, "--batch-delay-us", 50_000, SLOW_HEARTBEATS)
     assert report["orders_per_send_call"] > 5
@@ -257,6 +273,8 @@ def test_nothing_outlives_an_interrupted_run(start_bench, signal_number):
     ("--workload flat", 'unknown workload "flat"'),
     ("--rate 0", "--rate must be from 1"),
     ("--duration nan", "--duration must be from"),
+    ("--check after --fault gateway-pause", "--check after excludes"),
+    ("--check after --rate 1e7 --duration 80000", "GB of free memory"),
     ("--surge 9000:1", "RATE:START:SECONDS"),
     ("--surge 9000:9:2", "SECONDS of --surge"),
     ("--config missing --shard 2/2", "--shard 2/2"),

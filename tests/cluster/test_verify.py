@@ -7,6 +7,7 @@ import zlib
 import pytest
 from kestrel_client import messages, ouch
 
+from support.bench import run_bench
 from support.cluster import run_kestrel
 
 ACCOUNT_ID = 7
@@ -18,6 +19,36 @@ def write_history_file(path, version, *records):
                        for record_type, record_id, body in [*records, (1, 0, b"")])
     path.write_bytes(b"KHST" + struct.pack("<III", version, len(payload), zlib.crc32(payload))
                      + payload)
+
+
+def list_record_types(path):
+    data, record_types = memoryview(path.read_bytes())[8:], []
+    while data:
+        (payload_size,) = struct.unpack_from("<I", data)
+        payload, data = data[8:8 + payload_size], data[8 + payload_size:]
+        while payload:
+            record_type, body_size = struct.unpack_from("<HH", payload)
+            record_types.append(record_type)
+            payload = payload[8 + body_size:]
+    return record_types
+
+
+def test_check_after_the_load_knows_which_commits_preceded_each_request(tmp_path):
+    stream_event, engine_record, batch_published, request, batch_applied = 18, 19, 21, 34, 38
+    directory = tmp_path / "history"
+    report = run_bench("--check", "after", "--rate", 2000, "--duration", 3, "--threads", 1,
+                       "--warmup", 0, "--history", directory)
+    assert report["check_time"] == "after"
+    run_kestrel("verify", directory)
+    client_types = list_record_types(directory / "clients-0.history")
+    log_types = list_record_types(directory / "logs.history")
+    request_indexes = [index for index, value in enumerate(client_types) if value == request]
+    batch_ends = [index for index, value in enumerate(log_types) if value == batch_published]
+    late_request_index = request_indexes[len(request_indexes) * 9 // 10]
+    known_batch_count = client_types[:late_request_index].count(batch_applied)
+    known_types = log_types[:batch_ends[known_batch_count - 1]]
+    for record_type in (stream_event, engine_record):
+        assert 0.2 < known_types.count(record_type) / log_types.count(record_type) < 0.98
 
 
 @pytest.mark.parametrize("version", [1, 2])

@@ -12,6 +12,9 @@ inline constexpr std::size_t kMaxThreadCount = 256;
 
 enum class SessionMode : std::uint8_t { kBroker, kPerAccount };
 
+/// When the checker runs, relative to the load.
+enum class CheckTime : std::uint8_t { kAuto, kDuring, kAfter };
+
 /// One of `count` generators that divide the logins and the rate equally.
 struct Shard {
   std::size_t index = 0;
@@ -30,6 +33,7 @@ struct BenchOptions {
   Duration batch_delay{};
   std::optional<std::size_t> thread_count;
   SessionMode session_mode = SessionMode::kBroker;
+  CheckTime check_time = CheckTime::kAuto;
   bool allows_real_accounts = false;
   bool has_noisy_client = false;
   bool skips_feed = false;

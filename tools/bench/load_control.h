@@ -10,9 +10,11 @@ namespace kestrel::bench {
 
 enum class Phase : std::uint8_t {
   kNone,
+  kPrepare,   // Complete when the load process has its memory. The parent never sets it.
   kLogin,     // Complete when every account has logged in and reported its balance.
   kLoad,      // Complete when every request has been generated.
   kDrain,     // Complete when every request has its outcome.
+  kCheck,     // Complete when the checker has caught up with the clients and the logs.
   kDelivery,  // Complete when the earlier trades' executions have arrived. Follows only a drain.
   kAudit,     // Complete when every account has reported its final balance.
   kStop,

@@ -11,7 +11,7 @@ constexpr Duration kLoginTimeout = 60s;
 constexpr Duration kReplyTimeout = 20s;
 constexpr Duration kStartDelay = 20ms;  // Lets every thread see the start time before it arrives.
 /// A resting order's execution answers no request, so it may arrive after the last reply. In this
-/// time the checker reads its trade report, and Phase::kDelivery then waits for it.
+/// time its trade report reaches the journal, and Phase::kDelivery then waits for it.
 constexpr Duration kExecutionDelay = 300ms;
 
 Result<std::size_t> count_threads_per_process(std::span<const ThreadPlan> plans) {
@@ -32,8 +32,9 @@ Result<std::size_t> count_threads_per_process(std::span<const ThreadPlan> plans)
 
 }  // namespace
 
-Result<> LoadGenerator::log_in(std::span<ThreadPlan> plans, const BenchOptions& options,
-                               const Deployment& deployment, const Genesis& genesis) {
+Result<> LoadGenerator::start_processes(LoadPlan& plan, const BenchOptions& options,
+                                        const Deployment& deployment, const Genesis& genesis) {
+  const std::span<ThreadPlan> plans = plan.threads;
   KESTREL_RETURN_IF_ERROR(map_shared_state(plans.size()));
   const auto max_thread_count = count_threads_per_process(plans);
   KESTREL_RETURN_IF_ERROR(max_thread_count);
@@ -48,12 +49,20 @@ Result<> LoadGenerator::log_in(std::span<ThreadPlan> plans, const BenchOptions& 
                   .plans = plans.subspan(offset, thread_count),
                   .progress = progress_.subspan(offset, thread_count),
                   .history_directory = options.history_directory,
-                  .has_other_clients = has_several_processes || !options.config_path.empty()};
+                  .has_other_clients = has_several_processes || !options.config_path.empty(),
+                  .deferred_bytes = plan.deferred_bytes * thread_count / plans.size()};
     if (has_several_processes && !task.history_directory.empty()) {
       task.history_directory /= fmt::format("process-{}", processes_.size());
     }
     KESTREL_RETURN_IF_ERROR(processes_.emplace_back().start_task(task));
   }
+  if (!wait_for_phase(Phase::kPrepare, kNever)) {
+    return make_error("{}", is_interrupted() ? "interrupted" : "a load process has exited");
+  }
+  return {};
+}
+
+Result<> LoadGenerator::log_in() {
   if (!run_phase(Phase::kLogin, kLoginTimeout)) {
     return is_interrupted()
                ? make_error("interrupted")
@@ -77,6 +86,7 @@ void LoadGenerator::finish_load(RunTime end_time) {
 Result<LoadResult> LoadGenerator::collect_result() {
   const bool is_drained = run_phase(Phase::kDrain, kReplyTimeout);
   sleep_unless_interrupted(kExecutionDelay);
+  run_phase(Phase::kCheck, kNever);
   if (is_drained) {
     run_phase(Phase::kDelivery, kReplyTimeout);
   }
@@ -140,6 +150,10 @@ Result<> LoadGenerator::map_shared_state(std::size_t thread_count) {
 
 bool LoadGenerator::run_phase(Phase phase, Duration timeout) {
   state_->control.phase = phase;
+  return wait_for_phase(phase, timeout);
+}
+
+bool LoadGenerator::wait_for_phase(Phase phase, Duration timeout) {
   const auto has_ended = [&] {
     return is_phase_complete(phase) || std::ranges::any_of(processes_, &LoadProcess::has_exited);
   };

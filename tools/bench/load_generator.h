@@ -9,10 +9,12 @@ namespace kestrel::bench {
 /// Runs the load processes through the phases of a run.
 class LoadGenerator {
  public:
-  /// Starts the processes, and returns when every account has logged in. The caller must be the
-  /// only thread of its process.
-  [[nodiscard]] Result<> log_in(std::span<ThreadPlan> plans, const BenchOptions& options,
-                                const Deployment& deployment, const Genesis& genesis);
+  /// Returns when the processes have their memory. The caller must be the only thread of its
+  /// process.
+  [[nodiscard]] Result<> start_processes(LoadPlan& plan, const BenchOptions& options,
+                                         const Deployment& deployment, const Genesis& genesis);
+  /// Returns when every account has logged in.
+  [[nodiscard]] Result<> log_in();
   /// Sends the requests that are scheduled before `end_time`, which may be kNever for now.
   void start_load(RunTime end_time);
   /// Waits until the requests that are scheduled before `end_time` have been generated.
@@ -34,6 +36,8 @@ class LoadGenerator {
  private:
   [[nodiscard]] Result<> map_shared_state(std::size_t thread_count);
   /// Returns false if `phase` is not complete after `timeout`, or if a process has exited.
+  bool wait_for_phase(Phase phase, Duration timeout);
+  /// Starts `phase`, and waits for it.
   bool run_phase(Phase phase, Duration timeout);
 
   std::shared_ptr<SharedLoadState> state_;

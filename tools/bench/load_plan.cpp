@@ -173,6 +173,7 @@ Result<> plan_workload(const BenchOptions& options, const Genesis& genesis,
   }
   plan.killed_account_id = stress->find_killed_account();
   plan.end_time = options.workload.end_time;
+  plan.request_count = options.workload.rates.estimate_request_count(plan.end_time);
   return {};
 }
 
@@ -186,6 +187,7 @@ Result<> attach_trace(const std::filesystem::path& directory, const Genesis& gen
     plan.threads[index].source = std::move(trace->sources[index]);
   }
   plan.end_time = trace->end_time;
+  plan.request_count = static_cast<double>(trace->request_count);
   return {};
 }
 

@@ -33,6 +33,8 @@ struct LoadPlan {
   std::optional<double> top_account_share;     // Of the built-in workload.
   std::optional<AccountId> killed_account_id;  // The risk desk kills it during the run.
   RunTime end_time{};                          // Faults may extend the built-in workload.
+  double request_count = 0;                    // An estimate, without stress accounts.
+  std::size_t deferred_bytes = 0;              // See choose_deferred_bytes.
 };
 
 /// Selects this generator's logins and balances them over threads. Reads the whole trace, if any.

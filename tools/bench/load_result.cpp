@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeriodStatistics, sent_counts, unsent_count, 
                                    outage_end_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadStatistics, periods, gateways, send_delay,
                                    scheduled_to_accept, stress_accounts, bystanders,
-                                   last_activity_time, budget, unanswered_count,
+                                   last_activity_time, last_execution_time, last_execution_delay,
+                                   max_execution_delay, budget, unanswered_count,
                                    reused_order_id_count, send_call_count, disconnect_counts)
 
 void write_load_result(std::ostream& output, const LoadResult& result) {

@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::size_t kMaxBacklogCount = 1'000'000;  // Per load thread.
 
+/// `timestamp` restarts at midnight. The result is negative if another host's clock is ahead.
+Duration compute_report_age(ouch::Timestamp timestamp, WallTime now) {
+  const Duration age = Duration{ouch::to_timestamp(now)} - Duration{timestamp};
+  return age - std::chrono::round<std::chrono::days>(age);
+}
+
 }  // namespace
 
 LoadSession::LoadSession(SessionContext& context, std::uint32_t session_index,
@@ -231,8 +237,17 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
   }
 }
 
-void LoadSession::on_executed(const ouch::Executed& /*report*/) {
-  ++context_.statistics.get_period(context_.get_run_time()).execution_count;
+void LoadSession::on_executed(const ouch::Executed& report) {
+  LoadStatistics& statistics = context_.statistics;
+  const RunTime now = context_.get_run_time();
+  ++statistics.get_period(now).execution_count;
+  if (context_.start_time && !report.is_restated) {
+    statistics.last_execution_time = now;
+    statistics.last_execution_delay =
+        compute_report_age(report.timestamp, context_.start_time->wall + now);
+    statistics.max_execution_delay =
+        std::max(statistics.max_execution_delay, statistics.last_execution_delay);
+  }
 }
 
 void LoadSession::on_rejected(const ouch::Rejected& report) {

@@ -31,6 +31,8 @@ struct ReceivedAck {
 struct SessionContext {
   SocketContext sockets;
   history::CheckerShard& checker;
+  /// Returns true once the checker has been given the logs that Phase::kCheck waits for.
+  std::function<bool()> poll_logs;
   ReportTimes* report_times = nullptr;
   RunTime warmup{};
   Duration silence_timeout = ClientSessionConfig{}.silence_timeout;

@@ -83,6 +83,11 @@ void LoadStatistics::merge_statistics(const LoadStatistics& other) {
   stress_accounts.merge_group(other.stress_accounts);
   bystanders.merge_group(other.bystanders);
   last_activity_time = std::max(last_activity_time, other.last_activity_time);
+  if (other.last_execution_time > last_execution_time) {
+    last_execution_time = other.last_execution_time;
+    last_execution_delay = other.last_execution_delay;
+  }
+  max_execution_delay = std::max(max_execution_delay, other.max_execution_delay);
   budget.merge_budget(other.budget);
   unanswered_count += other.unanswered_count;
   reused_order_id_count += other.reused_order_id_count;

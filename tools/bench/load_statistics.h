@@ -70,6 +70,10 @@ struct LoadStatistics {
   GroupStatistics stress_accounts;
   GroupStatistics bystanders;
   RunTime last_activity_time{};  // Of the last request or ack.
+  // From an execution's timestamp to its receipt: of the last one received, and the maximum.
+  RunTime last_execution_time{};
+  Duration last_execution_delay{};
+  Duration max_execution_delay{};
   LatencyBudget budget;
   std::uint64_t unanswered_count = 0;
   std::uint64_t reused_order_id_count = 0;

@@ -218,6 +218,8 @@ bool LoadThread::is_phase_complete() const {
       return source_->get_next_time() >= control_.end_time.load();
     case Phase::kDrain:
       return count_unanswered_requests() == 0 && context_.unready_account_count == 0;
+    case Phase::kCheck:
+      return context_.poll_logs() && context_.checker.poll_completion();
     case Phase::kDelivery:
       return context_.checker.poll_execution_delivery();
     default:

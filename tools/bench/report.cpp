@@ -121,6 +121,7 @@ class ReportBuilder {
     }
     report_["seed"] = options.workload.seed;
     report_["batch_delay_us"] = to_microseconds(options.batch_delay);
+    report_["check_time"] = run_.plan.deferred_bytes > 0 ? "after" : "during";
     report_["duration_seconds"] = to_seconds(end_time_ - start_time_);
     report_["login_ms"] = to_milliseconds(run_.login_duration);
   }
@@ -133,6 +134,8 @@ class ReportBuilder {
     report_["trade_reports_per_second"] = compute_rate(total_.execution_count, duration);
     report_.update(describe_latencies(latencies));
     report_["send_delay_us"] = describe_histogram(statistics_.send_delay);
+    report_["execution_delay_ms"] = {{"last", to_milliseconds(statistics_.last_execution_delay)},
+                                     {"max", to_milliseconds(statistics_.max_execution_delay)}};
     report_["scheduled_to_accept_us"] =
         is_single_machine_ ? describe_histogram(statistics_.scheduled_to_accept) : Report{};
     if (const auto& feed = run_.feed) {

@@ -88,6 +88,7 @@ std::string format_latencies(const Report& report) {
   const Report& second = report["worst_second"];
   const Report& gateway = report["worst_gateway"];
   return text + format_line("round trip us", "{}", format_members(report["round_trip_us"])) +
+         format_line("execution ms", "{}", format_members(report["execution_delay_ms"])) +
          format_line("ns a request", "{}", format_members(report["stage_ns_per_request"])) +
          format_line("send delay us", "{}", format_members(report["send_delay_us"])) +
          format_line("worst second", "{}: {}", get_number(second, "second"), format_p99(second)) +

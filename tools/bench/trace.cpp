@@ -136,6 +136,7 @@ class TraceConverter {
         request.order_id <= std::exchange(account.last_order_id, request.order_id)) {
       return row.make_cell_error(kOrderId, "must be above 0 and the account's previous order_id");
     }
+    request_count_ += account.file != nullptr ? 1 : 0;
     if (account.file != nullptr && std::fwrite(&request, sizeof(request), 1, account.file) != 1) {
       return make_write_error();
     }
@@ -143,7 +144,8 @@ class TraceConverter {
   }
 
   Result<Trace> finish_conversion() {
-    Trace trace{.end_time = first_time_ ? last_time_ + 1us : RunTime{}};
+    Trace trace{.end_time = first_time_ ? last_time_ + 1us : RunTime{},
+                .request_count = request_count_};
     for (FileStream& file : files_) {
       if (std::fseek(file.get(), 0, SEEK_SET) != 0) {  // Also flushes.
         return make_write_error();
@@ -184,6 +186,7 @@ class TraceConverter {
   std::vector<FileStream> files_;
   std::optional<Duration> first_time_;
   RunTime last_time_{};
+  std::uint64_t request_count_ = 0;
 };
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace kestrel::bench {
 struct Trace {
   std::vector<std::unique_ptr<RequestSource>> sources;  // One for each load thread.
   RunTime end_time{};                                   // Just after the last request.
+  std::uint64_t request_count = 0;
 };
 
 /// Validates orders.csv and converts it to one unlinked temporary file for each load thread, so

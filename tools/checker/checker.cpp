@@ -4,10 +4,12 @@
 
 namespace kestrel::history {
 
-Checker::Checker(CheckerConfig config) : config_{std::move(config)}, router_{config_} {
+Checker::Checker(CheckerConfig config, std::unique_ptr<BacklogReserve> reserve)
+    : config_{std::move(config)}, deferral_{std::move(reserve)}, router_{config_} {
   KESTREL_ASSERT(config_.shard_count > 0, "shard_count is 0");
   for (std::size_t index = 0; index < config_.shard_count; ++index) {
-    shards_.push_back(std::make_unique<CheckerShard>(config_, index, router_.queues_[index]));
+    shards_.push_back(
+        std::make_unique<CheckerShard>(config_, index, router_.queues_[index], deferral_));
   }
 }
 

@@ -17,7 +17,12 @@ namespace kestrel::history {
 /// fed by a thread of its own. The logs may lead or lag the clients by any amount.
 class Checker {
  public:
-  explicit Checker(CheckerConfig config);
+  /// With a `reserve`, the shards' threads wait until end_deferral, or until it is exhausted.
+  explicit Checker(CheckerConfig config, std::unique_ptr<BacklogReserve> reserve = nullptr);
+
+  // Any thread may call these.
+  [[nodiscard]] bool is_deferring() const { return deferral_.is_active(); }
+  void end_deferral() { deferral_.has_ended = true; }
 
   /// Also writes all input to `directory`, for verify_history. Call before any input. Fails if
   /// `directory` already contains a history.
@@ -39,6 +44,7 @@ class Checker {
 
  private:
   CheckerConfig config_;
+  Deferral deferral_;
   LogRouter router_;
   std::vector<std::unique_ptr<CheckerShard>> shards_;
 };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <boost/container/static_vector.hpp>
 
 #include "checker/shard_accounts.h"
 #include "core/heap.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr int kThreadNiceValue = 10;     // The cluster's own background threads go first.
 constexpr Duration kIdleInterval = 4ms;  // Other threads evict the caches during each sleep.
+/// So many messages are checked together, and their cache misses overlap.
+constexpr std::size_t kMaxMessageCount = 256;
 
 /// Accounts and orders are read at random, so each access to a base page would miss the TLB.
 void reserve_huge_pages(std::size_t account_count) {
@@ -27,7 +30,7 @@ void reserve_huge_pages(std::size_t account_count) {
 }  // namespace
 
 CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
-                           LogQueue& log_queue)
+                           LogQueue& log_queue, Deferral& deferral)
     : accounts_{std::make_unique<ShardAccounts>(
           ShardState{.engine_count = config.engine_count,
                      .has_other_clients = config.has_other_clients,
@@ -37,7 +40,9 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
                                 .starts_at_genesis = config.starts_at_genesis},
                      .trades = TradeRing{std::bit_floor(std::max<std::size_t>(
                          config.retained_trade_count / config.shard_count, 1))}})},
-      log_queue_{log_queue} {
+      backlog_{deferral.reserve.get()},
+      log_queue_{log_queue},
+      deferral_{deferral} {
   reserve_huge_pages(config.accounts.size() / config.shard_count);
   for (const AccountConfig& account : config.accounts) {
     if (account.shard_index == shard_index) {
@@ -55,7 +60,7 @@ void CheckerShard::start_thread() {
     reserve_huge_pages(accounts_->count_accounts());
     for (bool is_stopping = false; !is_stopping; std::this_thread::sleep_for(kIdleInterval)) {
       is_stopping = stop_token.stop_requested();
-      while (check_oldest_entry()) {
+      while (!deferral_.is_active() && check_oldest_entry()) {
       }
     }
   }};
@@ -85,6 +90,14 @@ void CheckerShard::on_withdrawal_request(AccountId account_id, Money amount) {
   });
 }
 
+bool CheckerShard::poll_completion() {
+  if (!std::exchange(has_queued_completion_, true)) {
+    note_log_batches();
+    close_batch([this] { is_complete_ = true; });
+  }
+  return is_complete_;
+}
+
 void CheckerShard::on_quiescence() {
   close_batch([this] {
     writer_.write_record({RecordType::kQuiescence});
@@ -105,7 +118,7 @@ bool CheckerShard::check_log_batch() {
   const bool has_batch = has_new_log_batch();
   if (has_batch) {
     queue_log_batch();
-  } else if (!backlog_.get_open_batch().get_messages().empty()) {
+  } else if (backlog_.has_open_messages()) {
     close_batch({});
   }
   while (!thread_.joinable() && check_oldest_entry()) {
@@ -116,21 +129,29 @@ bool CheckerShard::check_log_batch() {
 void CheckerShard::queue_log_batch() {
   ++queued_log_batch_count_;
   close_batch([this] {
+    while (log_queue_.get_size() == 0) {
+      std::this_thread::sleep_for(kIdleInterval);
+    }
     writer_.write_record({RecordType::kBatchApplied});
     accounts_->apply_log_batch(log_queue_.get_oldest_batch());
     log_queue_.remove_oldest_batch();
   });
 }
 
-void CheckerShard::close_batch(std::function<void()> next_input) {
+void CheckerShard::wait_for_space() {
   while (backlog_.is_full()) {
+    deferral_.has_ended = true;
     if (thread_.joinable()) {
       std::this_thread::yield();
     } else {
       check_oldest_entry();
     }
   }
-  backlog_.close_batch(std::move(next_input));
+}
+
+void CheckerShard::close_batch(std::function<void()> next_input) {
+  wait_for_space();
+  backlog_.close_entry(std::move(next_input));
 }
 
 bool CheckerShard::check_oldest_entry() {
@@ -138,14 +159,19 @@ bool CheckerShard::check_oldest_entry() {
   if (entry == nullptr) {
     return false;
   }
-  const auto& [batch, next_input] = *entry;
-  accounts_->apply_messages(batch);
-  for (const MessageBatch::Message& message : batch.get_messages()) {
-    writer_.write_record({message.is_report ? RecordType::kReport : RecordType::kRequest,
-                          to_underlying(message.session_id), batch.get_bytes(message)});
+  for (Bytes unread = entry->messages; !unread.empty();) {
+    boost::container::static_vector<ClientMessage, kMaxMessageCount> messages;
+    while (!unread.empty() && messages.size() < kMaxMessageCount) {
+      messages.push_back(InputBacklog::consume_message(unread));
+    }
+    accounts_->apply_messages({messages.data(), messages.size()});
+    for (const auto& [session_id, is_report, bytes] : messages) {
+      writer_.write_record({is_report ? RecordType::kReport : RecordType::kRequest,
+                            to_underlying(session_id), bytes});
+    }
   }
-  if (next_input) {
-    next_input();
+  if (entry->next_input) {
+    entry->next_input();
   }
   backlog_.remove_oldest_entry();
   return true;

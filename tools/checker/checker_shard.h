@@ -17,12 +17,21 @@ namespace kestrel::history {
 
 class ShardAccounts;
 
+/// While it is active, the shards' threads and the log feeder check nothing.
+struct Deferral {
+  std::unique_ptr<BacklogReserve> reserve;
+  std::atomic<bool> has_ended = false;
+
+  [[nodiscard]] bool is_active() const { return reserve && !has_ended && !reserve->is_exhausted(); }
+};
+
 /// Checks a subset of the accounts. One thread calls it, in the order in which that thread sent and
 /// received the messages. Messages and log batches wait in a bounded backlog, which another
 /// thread can check. Their order, and so the result, stays the same.
 class alignas(64) CheckerShard {
  public:
-  CheckerShard(const CheckerConfig& config, std::size_t shard_index, LogQueue& log_queue);
+  CheckerShard(const CheckerConfig& config, std::size_t shard_index, LogQueue& log_queue,
+               Deferral& deferral);
   ~CheckerShard();
 
   /// From then until stop_thread, a thread of lower priority checks the input. Otherwise
@@ -52,6 +61,9 @@ class alignas(64) CheckerShard {
   /// and would make a correct refusal look wrong.
   void on_withdrawal_request(AccountId account_id, Money amount);
 
+  /// Returns true once the input before the first call has been checked.
+  [[nodiscard]] bool poll_completion();
+
   /// Declares that trading has ended: no request or withdrawal is in flight, and none will follow.
   /// Query each balance afterwards: `reserved` must then equal the open orders exactly, and the
   /// account must have received every execution.
@@ -61,7 +73,7 @@ class alignas(64) CheckerShard {
   /// then.
   [[nodiscard]] bool poll_execution_delivery();
 
-  /// Appends the published log batches to the backlog. Without any, it is one atomic load.
+  /// Appends the announced log batches to the backlog. Without any, it reads one cache line.
   void note_log_batches() {
     while (has_new_log_batch()) {
       queue_log_batch();
@@ -77,17 +89,16 @@ class alignas(64) CheckerShard {
   friend class Checker;
 
   void queue_message(SessionId session_id, bool is_report, Bytes message) {
-    MessageBatch& batch = backlog_.get_open_batch();
-    batch.add_message(session_id, is_report, message);
-    if (batch.is_full()) {
-      close_batch({});
+    while (!backlog_.try_add_message({session_id, is_report, message})) {
+      wait_for_space();
+      backlog_.start_block();
     }
   }
   [[nodiscard]] bool has_new_log_batch() const {
-    return log_queue_.get_push_count() > queued_log_batch_count_;
+    return log_queue_.get_announced_count() > queued_log_batch_count_;
   }
   void queue_log_batch();
-  /// Waits while the backlog is full.
+  void wait_for_space();
   void close_batch(std::function<void()> next_input);
   /// Returns false if the backlog is empty.
   bool check_oldest_entry();
@@ -98,8 +109,11 @@ class alignas(64) CheckerShard {
   std::unique_ptr<ShardAccounts> accounts_;
   InputBacklog backlog_;
   LogQueue& log_queue_;
+  Deferral& deferral_;
   std::size_t queued_log_batch_count_ = 0;  // They stay in log_queue_ until they are checked.
   std::uint32_t session_count_ = 0;
+  bool has_queued_completion_ = false;
+  std::atomic<bool> is_complete_ = false;
   std::atomic<bool> are_executions_delivered_ = false;
   HistoryWriter writer_;
   std::jthread thread_;

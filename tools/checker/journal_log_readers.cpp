@@ -32,6 +32,8 @@ class JournalStreamReader final : public StreamReader {
   bool poll_log(LogRouter& router, MonotonicTime now) override {
     const auto read_record = [&](TradeJournalReader& journal) {
       return journal.read_events(next_sequence_).map([&](EventSpan events) {
+        events = events.first(std::min<std::uint64_t>(
+            events.size(), get_end_position() - (to_underlying(next_sequence_) - 1)));
         for (const StreamEvent& event : events) {
           router.on_stream_event(event);
         }
@@ -39,7 +41,8 @@ class JournalStreamReader final : public StreamReader {
         return !events.empty();
       });
     };
-    return cursor_.poll_records(now, kMaxRecordsPerPoll, read_record);
+    return to_underlying(next_sequence_) <= get_end_position() &&
+           cursor_.poll_records(now, kMaxRecordsPerPoll, read_record);
   }
 
   Result<> check_health(MonotonicTime /*now*/) const override { return cursor_.check_health(); }
@@ -69,7 +72,8 @@ class EngineLogReader final : public LogReader {
   LogSource get_source() const override { return LogSource::kEngineLogs; }
 
   bool poll_log(LogRouter& router, MonotonicTime now) override {
-    return cursor_.poll_records(now, kMaxEntriesPerPoll,
+    return next_index_ <= get_end_position() &&
+           cursor_.poll_records(now, kMaxEntriesPerPoll,
                                 [&](CommittedLogReader& log) { return read_entry(log, &router); });
   }
 
@@ -80,6 +84,9 @@ class EngineLogReader final : public LogReader {
  private:
   /// Discards the entry's messages if `router` is null.
   Result<bool> read_entry(CommittedLogReader& log, LogRouter* router) {
+    if (next_index_ > get_end_position()) {
+      return false;
+    }
     log.seek_to_index(next_index_);
     const auto entry = log.read_next_entry();
     KESTREL_RETURN_IF_ERROR(entry);

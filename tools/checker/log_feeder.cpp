@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checker/commit_sampler.h"
 #include "checker/log_reader.h"
 #include "cluster/host_addresses.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kIdleInterval = 4ms;    // Each poll rereads the journal's in
 constexpr Duration kFailureTimeout = 30s;  // Longer than any outage that a fault test injects.
 constexpr Duration kMinFinishTime = 100ms;
 constexpr Duration kRetentionInterval = 50ms;  // An engine keeps a log segment for seconds.
+constexpr std::size_t kMaxQueuedBatchCount = 16'384;
+constexpr std::size_t kMaxQueuedSampleCount = 32;
 
 /// A used cluster's stream is replayed from genesis up to this length, which takes about a second.
 constexpr std::uint64_t kMaxReplayedEventCount = 4'000'000;
@@ -40,6 +43,7 @@ bool can_replay_events(std::uint64_t event_count, const StreamConfig& config) {
 
 struct LogFeeder::Feed {
   std::unique_ptr<LogReader> reader;
+  NodeId group;
   MonotonicTime healthy_time = read_clocks().monotonic;
 };
 
@@ -50,6 +54,7 @@ LogFeeder::~LogFeeder() = default;
 Result<std::unique_ptr<LogFeeder>> LogFeeder::open(const Deployment& deployment,
                                                    const Genesis& genesis, CheckerConfig& config) {
   std::unique_ptr<LogFeeder> feeder{new LogFeeder};
+  feeder->deployment_ = &deployment;
   if (config.has_stream) {
     KESTREL_RETURN_IF_ERROR(feeder->open_stream(deployment, genesis, config));
   }
@@ -61,7 +66,7 @@ Result<std::unique_ptr<LogFeeder>> LogFeeder::open(const Deployment& deployment,
                                     : open_network_engine_log_reader(deployment, engine_id,
                                                                      config.fetched_accounts);
     KESTREL_RETURN_IF_ERROR(reader);
-    feeder->feeds_.push_back({std::move(*reader)});
+    feeder->feeds_.push_back({std::move(*reader), make_engine_node(engine_id)});
   }
   return feeder;
 }
@@ -80,7 +85,7 @@ Result<> LogFeeder::open_stream(const Deployment& deployment, const Genesis& gen
       can_replay_events(initial_sequence_ - base_sequence, deployment.cluster.stream);
   config.start_sequence = config.starts_at_genesis ? base_sequence : initial_sequence_;
   (*reader)->start_after(config.start_sequence);
-  feeds_.push_back({std::move(*reader)});
+  feeds_.push_back({std::move(*reader), make_sequencer_node()});
   return {};
 }
 
@@ -92,12 +97,70 @@ void LogFeeder::start_feeding(Checker& checker) {
     feed_or_sleep();
     checker.drain_logs();
   }
-  thread_ = std::jthread{[this](const std::stop_token& stop_token) {
-    ::pthread_setname_np(::pthread_self(), "log-feeder");
-    while (!stop_token.stop_requested()) {
-      feed_or_sleep();
+  if (checker.is_deferring()) {
+    sampler_ = std::make_unique<CommitSampler>(*deployment_, checker.get_router());
+  }
+  thread_ = std::jthread{std::bind_front(&LogFeeder::run_thread, this)};
+}
+
+bool LogFeeder::poll_catch_up() {
+  checker_->end_deferral();
+  should_catch_up_ = true;
+  return has_caught_up_;
+}
+
+void LogFeeder::run_thread(const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "log-feeder");
+  if (sampler_) {
+    feed_samples(stop_token);
+  }
+  while (!stop_token.stop_requested()) {
+    const bool may_catch_up = should_catch_up_ && !is_backlogged();
+    if (!feed_or_sleep() && may_catch_up) {
+      has_caught_up_ = true;
     }
-  }};
+  }
+}
+
+void LogFeeder::feed_samples(const std::stop_token& stop_token) {
+  LogRouter& router = checker_->get_router();
+  for (bool is_complete = false; !is_complete;) {
+    retain_records(read_clocks().monotonic);
+    const bool is_stopping = stop_token.stop_requested();  // Then no shard's thread takes batches.
+    const bool is_ending = is_stopping || should_catch_up_;
+    if (is_ending) {
+      sampler_->stop_sampling();
+    }
+    const bool can_feed = is_stopping || (!checker_->is_deferring() &&
+                                          router.count_queued_batches() < kMaxQueuedSampleCount);
+    const auto sample = can_feed ? sampler_->take_sample() : std::nullopt;
+    if (!sample) {
+      is_complete = can_feed && is_ending;
+      std::this_thread::sleep_for(kIdleInterval);
+      continue;
+    }
+    router.publish_announced_batch([&] {
+      for (const Feed& feed : feeds_) {
+        feed.reader->set_end_position(sample->at(feed.group));
+        while (feed.reader->poll_log(router, read_clocks().monotonic)) {
+        }
+        feed.reader->set_end_position(UINT64_MAX);
+      }
+    });
+  }
+}
+
+void LogFeeder::retain_records(MonotonicTime now) {
+  if (now >= retention_deadline_) {
+    retention_deadline_ = now + kRetentionInterval;
+    for (const Feed& feed : feeds_) {
+      feed.reader->retain_records();
+    }
+  }
+}
+
+bool LogFeeder::is_backlogged() const {
+  return checker_->get_router().count_queued_batches() > kMaxQueuedBatchCount;
 }
 
 void LogFeeder::finish_feeding(Duration idle_timeout) {
@@ -122,13 +185,8 @@ bool LogFeeder::feed_or_sleep() {
   LogRouter& router = checker_->get_router();
   bool has_backlog = false;
   const MonotonicTime now = read_clocks().monotonic;
-  if (now >= retention_deadline_) {
-    retention_deadline_ = now + kRetentionInterval;
-    for (const Feed& feed : feeds_) {
-      feed.reader->retain_records();
-    }
-  }
-  if (!router.is_backlogged()) {
+  retain_records(now);
+  if (!is_backlogged()) {
     for (const Feed& feed : feeds_) {
       has_backlog |= feed.reader->poll_log(router, now);
     }

@@ -9,6 +9,7 @@
 
 namespace kestrel::history {
 
+class CommitSampler;
 class LogReader;
 
 /// Feeds a checker from a running cluster, on a thread of its own.
@@ -33,7 +34,12 @@ class LogFeeder {
 
   /// First replays the stream of a used cluster, so no other thread may use `checker` yet.
   /// `checker` must live until finish_feeding returns or the feeder is destroyed.
+  /// While `checker` defers, which needs all logs on this host, their ends are only sampled.
   void start_feeding(Checker& checker);
+
+  /// Ends the checker's deferral. Returns true once the logs have been read to an end that they had
+  /// after the first call. Any thread may call it.
+  [[nodiscard]] bool poll_catch_up();
 
   /// Reads the logs to their committed end. Call while the cluster is still up, after all other
   /// threads have stopped using the checker. Failures go to CheckResult::source_errors.
@@ -47,6 +53,11 @@ class LogFeeder {
 
   [[nodiscard]] Result<> open_stream(const Deployment& deployment, const Genesis& genesis,
                                      CheckerConfig& config);
+  void run_thread(const std::stop_token& stop_token);
+  /// Publishes a batch for each sample, until poll_catch_up or `stop_token` has ended the sampling.
+  void feed_samples(const std::stop_token& stop_token);
+  void retain_records(MonotonicTime now);
+  [[nodiscard]] bool is_backlogged() const;
   /// Polls each log once. Sleeps briefly and returns false unless more records are ready.
   bool feed_or_sleep();
   /// Reports and removes each feed that has been unhealthy for `timeout`.
@@ -55,7 +66,11 @@ class LogFeeder {
   std::vector<Feed> feeds_;
   Sequence initial_sequence_{};  // The end of the stream when the feeder was opened.
   MonotonicTime retention_deadline_;
+  const Deployment* deployment_ = nullptr;
   Checker* checker_ = nullptr;
+  std::unique_ptr<CommitSampler> sampler_;
+  std::atomic<bool> should_catch_up_ = false;
+  std::atomic<bool> has_caught_up_ = false;
   std::jthread thread_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <vector>
@@ -12,9 +13,13 @@ namespace kestrel::history {
 /// The consumer neither locks nor frees memory, so a preempted producer cannot block it.
 class LogQueue {
  public:
-  /// Called by the producer.
   [[nodiscard]] std::size_t get_size() const { return push_count_ - remove_count_; }
-  [[nodiscard]] std::size_t get_push_count() const { return push_count_; }
+  /// Counts the batches that have been pushed, and those that will be.
+  [[nodiscard]] std::size_t get_announced_count() const {
+    return std::max(push_count_.load(), announced_count_.load());
+  }
+  /// Promises a later push_batch. One thread calls it, while no unannounced batch is pushed.
+  void announce_batch() { announced_count_ = get_announced_count() + 1; }
 
   /// Called by the producer.
   void push_batch(const LogBatch& batch) {
@@ -55,6 +60,7 @@ class LogQueue {
   std::deque<Node*> linked_nodes_{&nodes_.front()};  // Ends with consumed_node_ and all after it.
   std::vector<Node*> free_nodes_;
   alignas(64) std::atomic<std::size_t> push_count_{0};
+  std::atomic<std::size_t> announced_count_{0};
   alignas(64) std::atomic<std::size_t> remove_count_{0};
   const Node* consumed_node_ = &nodes_.front();  // Precedes the oldest batch.
 };

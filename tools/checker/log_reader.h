@@ -34,6 +34,10 @@ class LogReader {
   /// Feeds a bounded number of records to `router`. Returns true if more may be ready.
   virtual bool poll_log(LogRouter& router, MonotonicTime now) = 0;
 
+  /// Makes poll_log stop after the entry index or the sequence `position`. Only the readers of
+  /// files on this host support it.
+  void set_end_position(std::uint64_t position) { end_position_ = position; }
+
   /// Prevents the loss of the records that exist and have not been read. Called at intervals, also
   /// while poll_log is not.
   virtual void retain_records() {}
@@ -44,6 +48,12 @@ class LogReader {
   /// Returns an error while the reader cannot determine whether more records exist, or cannot get
   /// them.
   [[nodiscard]] virtual Result<> check_health(MonotonicTime now) const = 0;
+
+ protected:
+  [[nodiscard]] std::uint64_t get_end_position() const { return end_position_; }
+
+ private:
+  std::uint64_t end_position_ = UINT64_MAX;
 };
 
 class StreamReader : public LogReader {

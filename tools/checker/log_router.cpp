@@ -1,6 +1,7 @@
 #include "checker/log_router.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
@@ -10,7 +11,6 @@ namespace kestrel::history {
 namespace {
 
 constexpr std::size_t kBatchRecordsPerShard = 512;  // A batch fits the L1 cache.
-constexpr std::size_t kMaxQueuedBatchCount = 16'384;
 
 EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, GatewayId gateway_id,
                                const auto& request) {
@@ -152,7 +152,7 @@ void LogRouter::on_source_error(LogSource source, std::string_view message) {
 }
 
 void LogRouter::publish_batch() {
-  if (std::exchange(unpublished_count_, 0) == 0) {
+  if (std::exchange(unpublished_count_, 0) == 0 && !is_batch_announced_) {
     return;
   }
   writer_.write_record({RecordType::kBatchPublished});
@@ -165,9 +165,17 @@ void LogRouter::publish_batch() {
   }
 }
 
-bool LogRouter::is_backlogged() const {
-  return std::ranges::any_of(
-      queues_, [](const LogQueue& queue) { return queue.get_size() > kMaxQueuedBatchCount; });
+void LogRouter::announce_batch() { std::ranges::for_each(queues_, &LogQueue::announce_batch); }
+
+void LogRouter::publish_announced_batch(const std::function<void()>& feed_records) {
+  is_batch_announced_ = true;
+  feed_records();
+  publish_batch();
+  is_batch_announced_ = false;
+}
+
+std::size_t LogRouter::count_queued_batches() const {
+  return std::ranges::max(queues_ | std::views::transform(&LogQueue::get_size));
 }
 
 LogBatch& LogRouter::get_batch(AccountId account_id) {
@@ -177,7 +185,7 @@ LogBatch& LogRouter::get_batch(AccountId account_id) {
 }
 
 void LogRouter::count_record() {
-  if (++unpublished_count_ >= kBatchRecordsPerShard * batches_.size()) {
+  if (++unpublished_count_ >= kBatchRecordsPerShard * batches_.size() && !is_batch_announced_) {
     publish_batch();
   }
 }

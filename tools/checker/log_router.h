@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -38,8 +39,14 @@ class LogRouter {
   /// Passes the input since the last call, if there is any, to the shards.
   void publish_batch();
 
-  /// If true, the caller must let the shards catch up before it feeds more.
-  [[nodiscard]] bool is_backlogged() const;
+  /// Gives the next batch that is not announced yet its position among the clients' messages.
+  /// Another thread may call it, but only publish_announced_batch may publish meanwhile.
+  void announce_batch();
+  /// Publishes what `feed_records` passes to this router as one batch, even if that is empty.
+  void publish_announced_batch(const std::function<void()>& feed_records);
+
+  /// Returns the most batches that a shard has yet to check. The caller bounds it.
+  [[nodiscard]] std::size_t count_queued_batches() const;
 
   [[nodiscard]] Sequence get_stream_sequence() const { return stream_check_.get_sequence(); }
   [[nodiscard]] bool has_whole_stream() const { return stream_check_.has_whole_stream(); }
@@ -57,6 +64,7 @@ class LogRouter {
   std::vector<LogBatch> batches_;             // Indexed by shard, as is queues_.
   std::vector<LogQueue> queues_;
   std::size_t unpublished_count_ = 0;
+  bool is_batch_announced_ = false;
   StreamCheck stream_check_;
   bool has_other_clients_;
   std::array<EngineRules, kMaxEngineCount> engine_rules_;

@@ -66,12 +66,10 @@ void ShardAccounts::end_session(SessionId session_id) {
   }
 }
 
-void ShardAccounts::apply_messages(const MessageBatch& batch) {
-  const auto messages = batch.get_messages();
+void ShardAccounts::apply_messages(std::span<const ClientMessage> messages) {
   const auto read_hint = [&](std::size_t index) {
-    const MessageBatch::Message& message = messages[index];
-    const Bytes bytes = batch.get_bytes(message);
-    batch.prefetch_later_messages(message);
+    const ClientMessage& message = messages[index];
+    const Bytes bytes = message.bytes;
     const ouch::OrderHint hint = ouch::read_order_hint(bytes, message.is_report);
     AccountSession* const session = find_session(message.session_id, hint.account_index);
     hints_[index] = {session, nullptr, hint.order_id};
@@ -88,11 +86,11 @@ void ShardAccounts::apply_messages(const MessageBatch& batch) {
     }
   };
   run_stages(messages.size(), read_hint, prefetch_account, [&](std::size_t index) {
-    const MessageBatch::Message& message = messages[index];
+    const ClientMessage& message = messages[index];
     if (message.is_report) {
-      apply_report(message.session_id, batch.get_bytes(message));
+      apply_report(message.session_id, message.bytes);
     } else {
-      apply_request(message.session_id, batch.get_bytes(message));
+      apply_request(message.session_id, message.bytes);
     }
   });
 }

@@ -23,7 +23,7 @@ class ShardAccounts {
                                         std::span<const AccountId> account_ids);
   void end_session(SessionId session_id);
 
-  void apply_messages(const MessageBatch& batch);
+  void apply_messages(std::span<const ClientMessage> messages);
   void apply_log_batch(const LogBatch& batch);
 
   [[nodiscard]] bool is_awaiting_logs() const;

@@ -133,6 +133,22 @@ TEST_P(Scenario, SpendingAWithdrawnAmountIsCaught) {
   expect_findings({{Promise::kExposure, "by 0.0001"}});
 }
 
+TEST_P(Scenario, WithdrawalInABatchThatWasAnnouncedBeforeTheOrderCounts) {
+  log_in();
+  checker_->drain_logs();
+  LogRouter& router = checker_->get_router();
+  router.announce_batch();
+  get_shard().note_log_batches();
+  send_order(1, {10, 100});
+  StreamEvent event = make_event(EventType::kWithdrawal, kAccount, Transfer{.amount = Money{1}});
+  event.sequence = sequence_ = sequence_ + 1;
+  event.previous_sequence = last_sequences_[kAccount];
+  router.publish_announced_batch([&] { router.on_stream_event(event); });
+  log_order(1, epoch_);
+  receive_ack(1);
+  expect_findings({{Promise::kExposure, "by 0.0001"}});
+}
+
 TEST_P(Scenario, RestatedOrderThatIsCanceledBeforeTheEndMarkerMayPrecedeAWithdrawal) {
   log_in();
   accept_order(1, {10, 100});

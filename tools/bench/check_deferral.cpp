@@ -1,0 +1,88 @@
+#include "bench/check_deferral.h"
+
+#include <fstream>
+
+namespace kestrel::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Below this rate the checker takes less than 0.6 CPUs.
+constexpr double kMinDeferredRate = 1e6;
+constexpr double kBacklogBytesPerRequest = 150;
+/// The engines' logs stay on disk until they are checked, beside the journals and the feed.
+constexpr double kDiskBytesPerRequest = 110;
+constexpr double kMaxMemoryShare = 0.6;
+
+/// Returns MemAvailable, or the lowest limit of this process's control groups if that is less.
+std::uint64_t measure_available_memory() {
+  std::uint64_t kibibytes = 0;
+  std::ifstream memory_file{"/proc/meminfo"};
+  for (std::string key;
+       memory_file >> key && !(key == "MemAvailable:" && memory_file >> kibibytes);) {
+  }
+  std::uint64_t byte_count = kibibytes << 10;
+  const auto apply_limit = [&](const fs::path& path) {
+    if (std::uint64_t limit = 0; std::ifstream{path} >> limit) {
+      byte_count = std::min(byte_count, limit);
+    }
+  };
+  apply_limit("/sys/fs/cgroup/memory/memory.limit_in_bytes");
+  std::ifstream group_file{"/proc/self/cgroup"};
+  for (std::string line; std::getline(group_file, line);) {
+    if (line.starts_with("0::")) {
+      fs::path directory = "/sys/fs/cgroup";
+      for (const fs::path& name : fs::path{line.substr(3)}) {
+        directory /= name.relative_path();
+        apply_limit(directory / "memory.max");
+      }
+    }
+  }
+  return byte_count;
+}
+
+Result<> check_capacity(const Deployment& deployment, double request_count) {
+  const double memory_bytes = request_count * kBacklogBytesPerRequest / kMaxMemoryShare;
+  const double disk_bytes = request_count * kDiskBytesPerRequest;
+  std::error_code error;
+  if (memory_bytes > static_cast<double>(measure_available_memory()) ||
+      disk_bytes > static_cast<double>(fs::space(deployment.get_directory(), error).available)) {
+    return make_error("{:.0f} requests need {:.1f} GB of free memory and {:.1f} GB on disk",
+                      request_count, memory_bytes / 1e9, disk_bytes / 1e9);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::size_t> choose_deferred_bytes(const BenchOptions& options, const Deployment& deployment,
+                                          const LoadPlan& plan) {
+  // A fault can delete unread logs and extend the load, and a stress workload's volume is unknown.
+  const bool is_supported =
+      options.config_path.empty() && options.faults.empty() && !options.has_stress();
+  const bool is_useful = plan.threads.front().cpu &&
+                         plan.request_count >= kMinDeferredRate * to_seconds(plan.end_time);
+  const bool is_required = options.check_time == CheckTime::kAfter;
+  if (is_required && !is_supported) {
+    return make_error(
+        "--check after excludes --config, --fault, --noisy-client and --workload with stress "
+        "accounts");
+  }
+  if (!is_required && !(options.check_time == CheckTime::kAuto && is_supported && is_useful)) {
+    return 0;
+  }
+  if (const Result<> capacity = check_capacity(deployment, plan.request_count); !capacity) {
+    if (is_required) {
+      return make_error("--check after: {}", capacity.error().message);
+    }
+    fmt::print(stderr, "checking during the load, because otherwise {}\n",
+               capacity.error().message);
+    return 0;
+  }
+  // Each account also has a login, a restatement and a balance query.
+  constexpr double kRequestsPerLogin = 2;
+  const double login_count = kRequestsPerLogin * static_cast<double>(plan.account_count);
+  return static_cast<std::size_t>((plan.request_count + login_count) * kBacklogBytesPerRequest);
+}
+
+}  // namespace kestrel::bench
