@@ -6,7 +6,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Open
 
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
@@ -160,6 +159,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [exclusions-4](exclusions-4.md): a closed login with over 4 KiB behind it lost its `+exclude_accounts`
 - [exiting-node](exiting-node.md): `cluster up` failed directly after a SIGKILL
 - [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
+- [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
 - [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
 - [firm-kill-pending](firm-kill-pending.md): a firm shows as `killed` while an engine still has its orders
 - [first-election](first-election.md): A group that lost two disks could start again as a new one
