@@ -1,5 +1,9 @@
 """Tests `kestrel bench --trace` with a trace whose outcome is known."""
 
+import pathlib
+import subprocess
+import sys
+
 import pytest
 
 from support.bench import run_bench
@@ -52,3 +56,12 @@ def test_second_replay_on_one_cluster_reports_reused_order_ids(start_cluster, tr
     run_bench(*arguments, "--yes")
     result = run_kestrel("bench", *arguments, "--yes", expected_exit_code=1)
     assert "the cluster had seen their order ids" in result.stderr
+
+
+def test_generated_trace_trades(tmp_path):
+    script_path = pathlib.Path(__file__).parents[2] / "benchmarks" / "make_trace.py"
+    subprocess.run([sys.executable, script_path, tmp_path, "--rate=20000", "--row-count=40000",
+                    "--account-count=500", "--instrument-count=20", "--seed=1"], check=True)
+    report = run_bench("--trace", tmp_path)
+    assert report["sent_count"] == 40_000
+    assert min(*report["sent_by_action"].values(), report["trade_report_count"]) > 0
