@@ -60,6 +60,9 @@ ROWS = {
     "engine-pause": Row("--duration 5 --fault engine-pause", PAUSE),
     "sequencer-pause": Row("--duration 5 --fault sequencer-pause", PAUSE),
     "partition": Row("--duration 5 --fault partition", PAUSE),
+    "engine-slow": Row("--duration 5 --fault engine-slow", {"refused": 0}),
+    "responder-slow": Row("--duration 5 --fault responder-slow", {"refused": 0}),
+    "sequencer-slow": Row("--duration 5 --fault sequencer-slow", {"refused": 0}),
     "gateway-crash": Row("--duration 5 --fault gateway-crash", GATEWAY),
     # Each order is a system call here, hence the rate. A gateway has at most 256 clients on rings.
     "gateway-crash-sessions": Row(

@@ -26,6 +26,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   }
   history_id_ = heartbeat.history_id;
   is_leader_unanswered_ = heartbeat.is_unanswered;
+  is_stall_report_accepted_ = heartbeat.accepts_stall_reports;
   on_leader_time(heartbeat.send_time);
   if (heartbeat.echoed_nonce == group_.node.nonce) {
     confirmed_ack_time_ = std::max(confirmed_ack_time_, heartbeat.echoed_ack_time);
@@ -201,6 +202,15 @@ void Backup::poll(Readiness readiness) {
     advance_transfer();
   }
   measure_lag();
+  report_stalls();
+}
+
+void Backup::report_stalls() {
+  const StallMeter& meter = group_.stall_meter;
+  if (meter.is_busy() && is_stall_report_accepted_ &&
+      std::exchange(reported_period_count_, meter.get_period_count()) != meter.get_period_count()) {
+    group_.send_message(get_view_owner(view_), StallReport{.share = meter.get_share()});
+  }
 }
 
 /// The time of a long command does not count, because it delays every replica alike.

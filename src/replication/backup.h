@@ -76,6 +76,7 @@ class Backup {
   void append_chunk(Bytes message);
   void advance_transfer();
   void measure_lag();
+  void report_stalls();
   void on_leader_time(LogTime send_time);
 
   GroupContext& group_;
@@ -92,6 +93,8 @@ class Backup {
   bool is_lagging_ = false;
   bool has_caught_up_ = false;
   bool is_leader_unanswered_ = false;
+  bool is_stall_report_accepted_ = false;
+  std::size_t reported_period_count_ = 0;  // Of the StallMeter.
   ReorderBuffer batches_;
   std::optional<Transfer> transfer_;
 

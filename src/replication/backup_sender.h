@@ -19,6 +19,10 @@ class BackupSender {
   [[nodiscard]] bool on_ack(const Ack& ack, Bytes gaps);
   /// The backup's process has stopped or crashed.
   void on_peer_stopped() { stop_time_ = group_.get_log_time(); }
+  void on_stall_report(const StallReport& report) {
+    stall_share_ = report.share;
+    stall_report_expiry_time_ = group_.active_time + kStallReportLifetime;
+  }
   /// Sends what the window allows. Returns false if the link is not ready for it.
   [[nodiscard]] bool send_new_data(Urgency urgency);
   /// Tells the backup at once of a sync or a commit that it waits for.
@@ -46,9 +50,16 @@ class BackupSender {
   }
   [[nodiscard]] Duration get_silence_time() const { return group_.active_time - last_ack_time_; }
   [[nodiscard]] bool are_acks_lost() const { return ack_loss_.is_lossy(); }
+  /// Without a recent report, as in an idle group or from release 0.3, the result is not starved,
+  /// and no replica is starved beside it.
+  [[nodiscard]] StallShare get_stall_share() const {
+    return group_.active_time < stall_report_expiry_time_ ? stall_share_ : StallShare{0, 100};
+  }
   [[nodiscard]] LogDemand get_demand() const;
 
  private:
+  static constexpr Duration kStallReportLifetime = 5 * StallMeter::kPeriod;
+
   struct SentDatagram {
     std::uint64_t last_number = 0;
     std::size_t size = 0;  // 0 if the log could not be read.
@@ -112,6 +123,8 @@ class BackupSender {
   LogTime stop_time_;
   std::uint64_t lag_index_;  // Committed at `lag_start_time_`, and not acknowledged yet.
   Duration lag_start_time_{};
+  Duration stall_report_expiry_time_{};
+  StallShare stall_share_;
 };
 
 }  // namespace kestrel::replication

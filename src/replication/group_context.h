@@ -12,6 +12,7 @@
 #include "replication/group_clock.h"
 #include "replication/log_entry.h"
 #include "replication/replica_metrics.h"
+#include "replication/stall_meter.h"
 
 namespace kestrel::replication {
 
@@ -78,13 +79,17 @@ struct GroupContext {
   void advance_clock(ClockReading reading) {
     if (reading.monotonic >= now.monotonic) {
       active_time += std::min(reading.monotonic - now.monotonic, get_max_poll_interval());
+      stall_meter.add_interval(reading.monotonic - now.monotonic);
       now = reading;
     }
   }
 
-  /// This replica proved unfit to lead: it takes no handover for a time that doubles.
+  /// This replica proved unfit to lead: it takes no handover for a time that doubles, unless it
+  /// has since been fit for kStableFactor times as long.
   void start_backoff() {
-    backoff_duration = std::clamp<Duration>(2 * backoff_duration, 10s, 10min);
+    constexpr int kStableFactor = 8;
+    const bool was_stable = active_time - backoff_end_time >= kStableFactor * backoff_duration;
+    backoff_duration = std::clamp<Duration>(was_stable ? 0s : 2 * backoff_duration, 10s, 10min);
     backoff_end_time = active_time + backoff_duration;
   }
 
@@ -110,6 +115,7 @@ struct GroupContext {
   GroupClock clock;
   /// The clock of every timer. It omits this process's stalls, which must not time out its peers.
   Duration active_time = 1ns;
+  StallMeter stall_meter;
   std::array<Duration, kReplicaCount> contact_times{};  // Of each peer's last message.
   std::uint64_t sent_ack_count = 0;
   /// After a handover for slowness, the replica takes no handover until this time.

@@ -66,7 +66,9 @@ void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
 
 /// A backup wins the election only with the whole log, and only one may stand.
 void Leader::offer_handover(std::uint8_t peer_index, const Ack& ack) {
-  const bool is_preferred = peer_index == 0 && group_.config.prefer_first_replica;
+  const bool is_preferred = peer_index == 0 && group_.config.prefer_first_replica &&
+                            !senders_[get_backup_number(0)].get_stall_share().is_starved_beside(
+                                group_.stall_meter.get_share());
   // In an idle group, a replica keeps up however slow its link is.
   if (is_preferred && group_.get_log_time() - ack.echoed_send_time <
                           group_.config.leader_timeout + group_.config.heartbeat_interval) {
@@ -94,6 +96,20 @@ bool Leader::are_backups_serving() const {
   });
 }
 
+/// Returns null if this replica is not clearly slower than both backups.
+const char* Leader::find_slow_part() const {
+  if (std::ranges::all_of(senders_, &BackupSender::are_acks_lost)) {
+    return "lossy link";
+  }
+  const auto is_faster = [this](const BackupSender& sender) {
+    return group_.stall_meter.get_share().is_starved_beside(sender.get_stall_share());
+  };
+  if (std::ranges::all_of(senders_, is_faster) && can_backups_sync_a_view()) {
+    return "CPU";
+  }
+  return slowness_.find_slow_part(group_.active_time);
+}
+
 void Leader::check_own_speed() {
   const Duration now = group_.active_time;
   if (yield_end_time_) {
@@ -116,9 +132,7 @@ void Leader::check_own_speed() {
                        .can_backups_sync_a_view = can_backups_sync_a_view(),
                        .appended_bytes = log_.get_tail().offset,
                        .backup_link = is_measured ? link : LinkSample{}});
-  const char* const slow_part = std::ranges::all_of(senders_, &BackupSender::are_acks_lost)
-                                    ? "lossy link"
-                                    : slowness_.find_slow_part(now);
+  const char* const slow_part = find_slow_part();
   if (slow_part == nullptr || !are_backups_serving() ||
       !(first.readiness.can_lead || second.readiness.can_lead)) {
     return;
@@ -188,8 +202,11 @@ std::uint8_t Leader::select_responder() {
     return sender.get_readiness().can_respond && sender.get_lag_time() < tolerance;
   };
   has_standby_ = std::ranges::all_of(senders_, is_fit);
+  // Only the successor can count as starved, so that its growing stable period limits the changes.
+  const bool is_successor_starved = has_standby_ && senders_[0].get_stall_share().is_starved_beside(
+                                                        senders_[1].get_stall_share());
   const auto backup_number = responder_selector_.select_backup(
-      {is_fit(senders_[0]), is_fit(senders_[1])}, group_.active_time);
+      {is_fit(senders_[0]) && !is_successor_starved, is_fit(senders_[1])}, group_.active_time);
   if (backup_number != responding_backup_) {
     responding_backup_ = backup_number;
     group_.metrics.responder_changes.add();

@@ -31,6 +31,9 @@ class Leader {
   void on_peer_stopped(std::uint8_t peer_index) {
     senders_[get_backup_number(peer_index)].on_peer_stopped();
   }
+  void on_stall_report(std::uint8_t peer_index, const StallReport& report) {
+    senders_[get_backup_number(peer_index)].on_stall_report(report);
+  }
   /// Sends new entries, first to the responder. Returns false if a link was not ready.
   [[nodiscard]] bool send_entries();
   /// Follows an ack or a sync.
@@ -67,6 +70,7 @@ class Leader {
   [[nodiscard]] bool are_backups_serving() const;
   [[nodiscard]] bool are_acks_missing() const;
   void offer_handover(std::uint8_t peer_index, const Ack& ack);
+  [[nodiscard]] const char* find_slow_part() const;
   void check_own_speed();
   [[nodiscard]] std::uint8_t select_responder();
 

@@ -7,6 +7,7 @@
 #include "core/flag.h"
 #include "core/node_id.h"
 #include "replication/log_entry.h"
+#include "replication/stall_meter.h"
 
 namespace kestrel::replication {
 
@@ -45,6 +46,7 @@ enum class MessageTag : std::uint8_t {
   kDigest,
   kHandover,
   kPing,
+  kStallReport,
 };
 
 /// Leader to backup; entries follow whose predecessor is of the leader's own view. Their checksums
@@ -91,7 +93,8 @@ struct Heartbeat {
   MessageTag tag = MessageTag::kHeartbeat;
   Flag requests_ping = false;  // The leader suspects its own link.
   Flag is_unanswered = false;  // Its acks are lost, so its messages do not prevent a timeout.
-  std::array<std::uint8_t, 5> padding{};
+  Flag accepts_stall_reports = true;  // Release 0.3 sends false.
+  std::array<std::uint8_t, 4> padding{};
   std::uint64_t view = 0;
   HistoryId history_id{};
   LogTime send_time;
@@ -195,6 +198,13 @@ struct Ping {
   Flag is_reply = false;
   std::array<std::uint8_t, 5> padding{};
   MonotonicTime send_time;
+};
+
+/// Backup to leader: sent in each period of its StallMeter while the group is busy.
+struct StallReport {
+  MessageTag tag = MessageTag::kStallReport;
+  StallShare share;
+  std::array<std::uint8_t, 5> padding{};
 };
 
 struct Digest {

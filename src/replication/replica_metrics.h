@@ -30,6 +30,8 @@ struct ReplicaMetrics {
       "On a leader, the largest difference between its wall clock and a backup's or the log's");
   Metric& leader_timeout_microseconds = registry.add_gauge(
       "replication_leader_timeout_microseconds", "Leader timeout, including backoff");
+  Metric& stall_percent = registry.add_gauge(
+      "replication_stall_percent", "Share of the last second that a busy replica spent in stalls");
 
   Metric& view_changes = registry.add_counter("replication_view_changes_total", "Views entered");
   Metric& leader_timeouts = registry.add_counter(

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFaultDuration = 2s;
 constexpr Duration kRestartDelay = 1s;
 constexpr Duration kDiskStallDuration = 10s;
+constexpr Duration kStarvationDuration = 5s;
 constexpr Duration kSnapshotAge = 400ms;
 
 FaultRule make_stream_loss_rule() { return {.kinds = {MessageKind::kStream}, .drop = 0.01}; }
@@ -87,6 +88,15 @@ void pause_leader(FaultContext& context) {
   sleep_unless_interrupted(kFaultDuration);
   confirm_election();
   context.resume_nodes(leader);
+}
+
+/// Withholds CPU time from a leader, or from the replica `kOffset` after it: 1 is its responder.
+template <Role kRole, std::uint8_t kOffset>
+void starve_replica(FaultContext& context) {
+  for (const NodeId leader : context.choose_node(kRole, "leader")) {
+    context.starve_node(get_replica(leader, (leader.replica_index + kOffset) % kReplicaCount),
+                        kStarvationDuration);
+  }
 }
 
 /// Delays the account services' input, so that their snapshots lag the stream during the logins.
@@ -224,6 +234,10 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"partition", kPartitionResources, partition_both_ways},
     {"partition-one-way", kPartitionResources, partition_one_way},
     {"cluster-crash", kAllResources, crash_cluster},
+    // From here on, `random` omits them.
+    {"engine-slow", kEngineResource, starve_replica<Role::kEngine, 0>},
+    {"responder-slow", kEngineResource, starve_replica<Role::kEngine, 1>},
+    {"sequencer-slow", kSequencerResource, starve_replica<Role::kSequencer, 0>},
     {"disk-stall", kDiskResources, stall_all_disks},
     {"cpu-contention", kAllResources, [](FaultContext& context) { context.contend_for_cpus(); }},
 });
@@ -232,6 +246,6 @@ constexpr auto kFaults = std::to_array<Fault>({
 
 std::span<const Fault> list_faults() { return kFaults; }
 
-std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 2); }
+std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 5); }
 
 }  // namespace kestrel::bench

@@ -119,6 +119,19 @@ void FaultContext::resume_nodes(const NodeIds& node_ids) {
   mark_enabled(node_ids);
 }
 
+void FaultContext::starve_node(NodeId node_id, Duration duration) {
+  constexpr Duration kStopTime = 15ms;
+  constexpr Duration kRunTime = 5ms;
+  const auto confirm_stalls = expect_increase({node_id}, "loop_stalls_total");
+  for (auto count = duration / (kStopTime + kRunTime); count > 0 && errors_.empty(); --count) {
+    check_result(cluster_.signal_node(node_id, SIGSTOP));
+    std::this_thread::sleep_for(kStopTime);
+    check_result(cluster_.signal_node(node_id, SIGCONT));
+    std::this_thread::sleep_for(kRunTime);
+  }
+  confirm_stalls();
+}
+
 void FaultContext::set_rules(const NodeIds& node_ids, const std::vector<FaultRule>& rules) {
   for (const NodeId node_id : node_ids) {
     const std::scoped_lock lock{disabled_nodes_.mutex};

@@ -38,6 +38,8 @@ class FaultContext {
   /// Sends SIGSTOP and waits until the kernel reports the processes as stopped.
   void pause_nodes(const NodeIds& node_ids);
   void resume_nodes(const NodeIds& node_ids);
+  /// Stops the process for 15 ms of every 20 during `duration`, which causes no timeout.
+  void starve_node(NodeId node_id, Duration duration);
   void set_rules(const NodeIds& node_ids, const std::vector<FaultRule>& rules);
   /// Blocks the writes and syncs of `node_ids` until `duration` from now.
   void stall_disks(const NodeIds& node_ids, Duration duration);

@@ -37,6 +37,29 @@ class FaultSimulation {
     }
   }
 
+  /// Moves a starvation between the hosts, with other faults at any step of its handovers.
+  void inject_starvation() {
+    group.start_missing_replicas();
+    for (int round = 0; round < 12 && !testing::Test::HasFailure(); ++round) {
+      for (SimulatedGroup::Host& host : group.hosts) {
+        const bool is_leader = host.process->replica.is_leader();
+        host.steal_share = group.draw_chance(is_leader ? 0.8 : 0.2) ? 0.6 : 0;
+      }
+      const std::uint64_t count = group.get_total("handovers");
+      std::ignore = group.run_until([&] { return group.get_total("handovers") > count; }, 1s);
+      group.run_for(group.draw_below(8) * SimulatedGroup::kStep);
+      const auto index = static_cast<std::uint8_t>(group.draw_below(kReplicaCount));
+      if (group.draw_chance(0.3)) {
+        inject_data_loss(index);
+      } else {
+        inject_transient_fault(index);
+      }
+      wait_for_next_fault();
+      repair_faults();
+      update_recovered_replicas();
+    }
+  }
+
   /// Returns false if the group stays down, which only overlapping power losses may cause.
   bool check_liveness() {
     repair_faults();
@@ -154,6 +177,7 @@ class FaultSimulation {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
       SimulatedGroup::Host& host = group.hosts[index];
       host.is_paused = false;
+      host.steal_share = 0;
       host.input_loss_probability = 0;
       host.input_delay = {};
       host.is_disk_stalled = false;
@@ -216,6 +240,28 @@ TEST(FaultSimulationTest, KeepsEveryCommitWhileLeadersLoseTheirInput) {
     ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
     ASSERT_EQ(simulation.group.stale_read_count, 0);
   }
+}
+
+TEST(FaultSimulationTest, KeepsEveryCommitWhileReplicasLackCpuTime) {
+  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", 8);
+  std::uint64_t handover_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
+    FaultSimulation simulation{seed};
+    ReplicationConfig& config = simulation.group.config.replication;
+    config.leader_timeout = 150ms;
+    config.segment_bytes = 1 << 20;
+    config.checkpoint_interval_bytes = 1 << 20;
+    simulation.group.proposal_probability = 0.92;
+    simulation.inject_starvation();
+    simulation.check_liveness();
+    ASSERT_FALSE(HasFailure());
+    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
+    ASSERT_EQ(simulation.group.stale_read_count, 0);
+    handover_count += simulation.group.get_total("handovers");
+  }
+  EXPECT_GE(handover_count, seed_count);
 }
 
 }  // namespace

@@ -105,10 +105,20 @@ void SimulatedGroup::run_step() {
     }
     while (host.is_disk_stalled && host.disk.complete_next_operation(DiskQueue::kMemory)) {
     }
-    if (host.process && !host.is_paused) {
+    if (host.process && !host.is_paused && !is_cpu_stolen(host)) {
       run_process(index);
     }
   }
+}
+
+bool SimulatedGroup::is_cpu_stolen(Host& host) {
+  constexpr int kMaxSliceStepCount = 20ms / kStep;
+  const double slices_per_step =
+      host.steal_share / (1 - host.steal_share) / (1 + kMaxSliceStepCount / 2.0);
+  if (host.steal_share > 0 && time_ > host.steal_end_time && draw_chance(slices_per_step)) {
+    host.steal_end_time = time_ + (2 + draw_below(kMaxSliceStepCount - 1)) * kStep;
+  }
+  return time_ < host.steal_end_time;
 }
 
 void SimulatedGroup::run_process(std::uint8_t index) {

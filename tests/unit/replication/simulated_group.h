@@ -35,6 +35,9 @@ class SimulatedGroup {
     MemoryDisk disk;
     std::unique_ptr<Process> process;
     bool is_paused = false;
+    /// The process does not run for this share of the time, in slices of 1 to 20 ms.
+    double steal_share = 0;
+    Duration steal_end_time{};
     bool is_disk_stalled = false;
     double disk_completion_probability = 0.6;  // Of each further operation in one step.
     Duration link_time_per_byte{};             // Added to the group's, for what this host sends.
@@ -105,6 +108,7 @@ class SimulatedGroup {
 
  private:
   [[nodiscard]] bool run_until_applied_by(std::ptrdiff_t replica_count, Duration timeout);
+  [[nodiscard]] bool is_cpu_stolen(Host& host);
   void run_process(std::uint8_t index);
   void propose_commands(Replica& replica, ClockReading now);
   void answer_read(Process& process, ClockReading now);

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "core/time.h"
+
+namespace kestrel::replication {
+
+/// Over the last nine periods of a StallMeter. A single pause of any length changes neither value.
+struct StallShare {
+  std::uint8_t median_percent = 0;
+  std::uint8_t high_percent = 0;  // The third highest, which rises two periods before the median.
+
+  /// Returns whether this replica should leave its role to `other`. Replicas that all lack CPU time
+  /// keep their roles, also while that begins.
+  [[nodiscard]] constexpr bool is_starved_beside(StallShare other) const {
+    constexpr int kMinStarvedPercent = 35;
+    return median_percent >= kMinStarvedPercent && 2 * other.high_percent <= median_percent;
+  }
+};
+
+/// Measures the share of time in which a busy replica does not run, as when a hypervisor or another
+/// process has its CPU. More load does not raise it, because the clock is read for each datagram.
+/// A group that is not busy measures 0: its replicas sleep, and a slow one refuses no order.
+class StallMeter {
+ public:
+  static constexpr Duration kPeriod = 100ms;
+  /// While is_busy(), the replica must ask to be polled this often.
+  static constexpr Duration kPollInterval = 1ms;
+
+  /// `interval` has passed between two clock readings.
+  void add_interval(Duration interval) {
+    if (interval > kMinStall) [[unlikely]] {
+      stall_time_ += interval;
+    }
+  }
+
+  /// Returns whether a period has ended. `log_offset` is that of the log's end.
+  bool poll(MonotonicTime now, std::uint64_t log_offset) {
+    const Duration elapsed = now - start_time_;
+    if (elapsed < kPeriod) {
+      return false;
+    }
+    samples_[period_count_++ % kSampleCount] =
+        is_busy_ ? static_cast<std::uint8_t>(100 * std::min(stall_time_, elapsed) / elapsed) : 0;
+    auto sorted_samples = samples_;
+    std::ranges::sort(sorted_samples);
+    share_ = {sorted_samples[kSampleCount / 2], sorted_samples[kSampleCount - 3]};
+    is_busy_ = log_offset >= start_offset_ + kMinBusyBytes;
+    start_time_ = now;
+    start_offset_ = log_offset;
+    stall_time_ = {};
+    return true;
+  }
+
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  [[nodiscard]] StallShare get_share() const { return share_; }
+  [[nodiscard]] std::size_t get_period_count() const { return period_count_; }
+
+ private:
+  static constexpr Duration kMinStall = 2 * kPollInterval;
+  static constexpr std::uint64_t kMinBusyBytes = 64 << 10;  // In one period.
+  static constexpr std::size_t kSampleCount = 9;
+
+  MonotonicTime start_time_;
+  std::uint64_t start_offset_ = 0;
+  Duration stall_time_{};
+  std::array<std::uint8_t, kSampleCount> samples_{};
+  std::size_t period_count_ = 0;
+  StallShare share_;
+  bool is_busy_ = false;
+};
+
+}  // namespace kestrel::replication

@@ -1,0 +1,100 @@
+#include "running_group_test.h"
+
+namespace kestrel {
+namespace {
+
+using testing::ElementsAre;
+
+/// A busy group on hosts that lose their CPUs in slices that are too short for any timeout.
+class StarvationTest : public RunningGroupTest {
+ protected:
+  StarvationTest() {
+    config.replication.leader_timeout = 150ms;
+    config.replication.heartbeat_interval = 20ms;
+    config.replication.segment_bytes = 4 << 20;
+    config.replication.checkpoint_interval_bytes = 8 << 20;
+    proposal_probability = 0.92;
+  }
+
+  /// Moves the starvation to each replica that `has_role`. No change of roles can help then.
+  void starve_role_for(Duration duration, bool (Replica::*has_role)() const) {
+    for (auto count = duration / 10ms; count > 0; --count) {
+      for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+        hosts[index].steal_share = (get_replica(index).*has_role)() ? 0.55 : 0;
+      }
+      run_for(10ms);
+    }
+  }
+};
+
+TEST_F(StarvationTest, StarvedLeaderHandsOverOnceAndDoesNotRespond) {
+  config.replication.prefer_first_replica = true;
+  hosts[0].steal_share = 0.55;
+  EXPECT_TRUE(run_until([&] { return get_total("elections_won") == 2; }, 1s));
+  run_for(45s);  // Replica 0 is preferred, and its backoff ends meanwhile.
+  EXPECT_EQ(get_total("elections_won"), 2);
+  EXPECT_EQ(get_total("leader_timeouts"), 0);
+  EXPECT_FALSE(get_replica(0).is_responder());
+
+  hosts[0].steal_share = 0;
+  EXPECT_TRUE(run_until([&] { return get_state(0) == "leader"; }, 10s));
+}
+
+TEST_F(StarvationTest, StarvedResponderIsReplacedUntilItRecovers) {
+  hosts[1].steal_share = 0.55;
+  run_for(1s);
+  const std::uint64_t change_count = get_total("responder_changes");
+  run_for(10s);
+  EXPECT_TRUE(get_replica(2).is_responder());
+  EXPECT_EQ(get_total("responder_changes"), change_count);
+  hosts[1].steal_share = 0;
+  EXPECT_TRUE(run_until([&] { return get_replica(1).is_responder(); }, 3s));
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+TEST_F(StarvationTest, LeaderStaysIfABackupIsStarvedToo) {
+  hosts[0].steal_share = 0.55;
+  hosts[2].steal_share = 0.55;
+  run_for(10s);
+  hosts[1].steal_share = 0.55;
+  run_for(10s);
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+TEST_F(StarvationTest, LeaderStaysThroughLightStealAndSinglePauses) {
+  hosts[0].steal_share = 0.1;
+  for (int round = 0; round < 20; ++round) {
+    run_for(1s);
+    hosts[0].is_paused = true;
+    run_for(100ms);
+    hosts[0].is_paused = false;
+  }
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+TEST_F(StarvationTest, StarvedLeaderOfAQuietGroupStays) {
+  proposal_probability = 0.2;
+  hosts[0].steal_share = 0.55;
+  run_for(5s);
+  EXPECT_THAT(get_states(), ElementsAre("leader", "backup", "backup"));
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+// Each replica leads at most once in each of its backoffs of 10, 20 and 40 s.
+TEST_F(StarvationTest, StarvationThatFollowsTheLeaderCausesEverFewerHandovers) {
+  starve_role_for(60s, &Replica::is_leader);
+  EXPECT_THAT(get_total("handovers"), testing::AllOf(testing::Ge(3), testing::Le(9)));
+  EXPECT_EQ(get_total("leader_timeouts"), 0);
+}
+
+// The stable periods of 0.5 to 16 s add up to over 30 s, and each has two changes.
+TEST_F(StarvationTest, StarvationThatFollowsTheResponderCausesEverFewerChanges) {
+  const std::uint64_t change_count = get_total("responder_changes");
+  starve_role_for(30s, &Replica::is_responder);
+  EXPECT_THAT(get_total("responder_changes") - change_count,
+              testing::AllOf(testing::Ge(3), testing::Le(12)));
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+}  // namespace
+}  // namespace kestrel
