@@ -14,6 +14,8 @@ constexpr std::size_t kMaxChunkCount = 64;  // In JournalCopyRequest::chunk_mask
 /// With the log's window, it fits a socket buffer.
 constexpr std::size_t kMaxWindowBytes = 1 << 20;
 constexpr std::size_t kMaxPendingWriteCount = 256;
+/// The disk then works during the transfer, and not only after it, when the link is idle.
+constexpr std::size_t kSyncIntervalBytes = 8 << 20;
 // 330 MB/s from a backup, 50 MB/s from the leader, and 12 MB/s while the log catches up.
 constexpr Duration kTimePerByte = 3ns;
 constexpr Duration kLeaderTimePerByte = 20ns;
@@ -110,9 +112,17 @@ void JournalCopier::add_chunk(std::uint64_t offset, Bytes chunk) {
   window_.on_progress(chunk.size());
   silence_timer_.reset();
   if (piece.missing_mask == 0) {
-    submit_write([offset = piece_offset, bytes = std::move(piece.bytes)](Output& output) {
-      return (*output.file)->write(offset, bytes);
-    });
+    submit_write(
+        [offset = piece_offset, bytes = std::move(piece.bytes)](Output& output) -> Result<> {
+          File& file = **output.file;
+          KESTREL_RETURN_IF_ERROR(file.write(offset, bytes));
+          output.unsynced_bytes += bytes.size();
+          if (output.unsynced_bytes < kSyncIntervalBytes) {
+            return {};
+          }
+          output.unsynced_bytes = 0;
+          return file.sync();
+        });
     transfer_.pieces.erase(entry);
   }
 }

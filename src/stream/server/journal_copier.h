@@ -41,6 +41,7 @@ class JournalCopier {
   struct Output {
     Result<FilePointer> file;  // Holds the first error.
     std::vector<Sequence> day_starts;
+    std::size_t unsynced_bytes = 0;
   };
   /// The attempt at one peer.
   struct Transfer {
