@@ -6,6 +6,7 @@ import pytest
 
 from kestrel_client import (
     Accepted, AccountQueryResponse, BrokenTrade, Client, Executed, RejectReason, SessionConfig,
+    soup,
 )
 from kestrel_client.messages import AccountQuery
 from support.cluster import STREAM_KINDS, kill_nodes
@@ -295,3 +296,17 @@ def test_fix_client_gets_a_trade_cancel_also_after_the_adapters_outage(fix_adapt
     initiator.wait_for_logon(2)
     expect_trade_cancel(fills[1])
     initiator.enter_order("next")
+
+
+def test_no_execution_follows_a_break_that_the_session_omits(cluster, desk):
+    """The client's cursor would miss one report, so its next login would repeat the execution."""
+    buyer = open_any_session(cluster)
+    seller = open_session(cluster, LARGE_ACCOUNT_IDS[0], 1)
+    match_number = make_trade(buyer, seller, 1)
+    buyer.enter_order(2)
+    cluster.gateways[0].pause()  # It then reads the break and the execution in one batch.
+    desk.fetch_json("trades break", match_number, *REASON)
+    seller.expect_report(BrokenTrade)
+    seller.execute_order(2, side="S")
+    cluster.gateways[0].resume()
+    assert [packet.packet_type for packet in iter(buyer.receive_packet, None)] == [soup.DEBUG]

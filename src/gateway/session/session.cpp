@@ -480,6 +480,9 @@ void Session::on_report(const ClientReport& report) {
 }
 
 inline void Session::encode_report(const ClientReport& report) {
+  if (has_report_gap_ && report.type != ReportType::kRejected) [[unlikely]] {
+    return;
+  }
   switch (report.type) {
     case ReportType::kAccepted:
       return send_report(make_order_message<ouch::Accepted>(report));
@@ -502,6 +505,7 @@ inline void Session::encode_report(const ClientReport& report) {
     case ReportType::kMoved:
       return on_account_moved(report.account_index);
     case ReportType::kAborted:
+      has_report_gap_ = true;
       return request_close(SessionState::kAborted);
     case ReportType::kFenced:
     case ReportType::kReplayed:
@@ -514,6 +518,7 @@ inline void Session::encode_report(const ClientReport& report) {
   if (!omits_breaks_) {
     send_report(make_broken_trade(report));
   } else if (!report.is_restated) {
+    has_report_gap_ = true;
     abort("a trade was broken, and the query with Restated lacked the option BrokenTrades");
   }
 }

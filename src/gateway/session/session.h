@@ -191,6 +191,9 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void send_report(const auto& report);
 
   RecoveryMode mode_ = RecoveryMode::kUndecided;
+  /// An abort has replaced a report. An execution cursor is a count, so after a later execution the
+  /// next login would repeat that one and omit the missing one.
+  bool has_report_gap_ = false;
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;
