@@ -39,12 +39,7 @@ struct AttemptResult {
   bool may_have_arrived = true;  // False if no connection was established.
 };
 
-AttemptResult send_request(const std::string& url, const HttpRequest& request,
-                           const std::string& token, Duration timeout,
-                           const std::stop_token& stop_token = {}) {
-  std::optional<SocketCanceler> canceler;
-  httplib::Client client{url};
-  client.set_socket_options([&](int socket) { canceler.emplace(socket, stop_token); });
+void configure_client(httplib::Client& client, const std::string& token, Duration timeout) {
   client.set_connection_timeout(std::min(timeout, kConnectTimeout));
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
@@ -52,6 +47,10 @@ AttemptResult send_request(const std::string& url, const HttpRequest& request,
   if (!token.empty()) {
     client.set_bearer_token_auth(token);
   }
+}
+
+AttemptResult send_with_client(httplib::Client& client, const HttpRequest& request,
+                               Duration timeout) {
   httplib::Request message{.method = request.method, .path = request.target, .body = request.body};
   message.set_header(kTimeoutHeader, std::to_string(timeout / 1ms));
   if (!message.body.empty()) {
@@ -70,6 +69,16 @@ AttemptResult send_request(const std::string& url, const HttpRequest& request,
   }
   return {HttpResponse{
       result->status, std::move(result->body), {result->headers.begin(), result->headers.end()}}};
+}
+
+AttemptResult send_request(const std::string& url, const HttpRequest& request,
+                           const std::string& token, Duration timeout,
+                           const std::stop_token& stop_token = {}) {
+  std::optional<SocketCanceler> canceler;
+  httplib::Client client{url};
+  client.set_socket_options([&](int socket) { canceler.emplace(socket, stop_token); });
+  configure_client(client, token, timeout);
+  return send_with_client(client, request, timeout);
 }
 
 Result<std::string> extract_body(Result<HttpResponse> response) {
@@ -251,6 +260,19 @@ Result<std::string> send_node_request(const Deployment& deployment, const NodeCo
                       format_node_name(node.id), body.error().message);
   }
   return body;
+}
+
+PersistentClient::PersistentClient(const std::string& url, const std::string& token,
+                                   Duration timeout)
+    : client_{std::make_unique<httplib::Client>(url)}, timeout_{timeout} {
+  configure_client(*client_, token, timeout);
+  client_->set_keep_alive(true);
+}
+
+PersistentClient::~PersistentClient() = default;
+
+Result<std::string> PersistentClient::send_request(const HttpRequest& request) {
+  return extract_body(send_with_client(*client_, request, timeout_).response);
 }
 
 Result<std::string> fetch_status_text(const std::string& url, Duration timeout) {

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
 #include "config/deployment.h"
 #include "io/http_message.h"
+
+namespace httplib {
+class Client;
+}
 
 namespace kestrel {
 
@@ -44,6 +49,22 @@ struct FailoverResult {
                                                     const NodeConfig& node,
                                                     const HttpRequest& request, Duration timeout,
                                                     const std::string& token = {});
+
+/// Keeps one connection to the routes with HttpRoute::is_persistent, and reopens it when necessary.
+/// For one thread at a time.
+class PersistentClient {
+ public:
+  /// `timeout` applies to the connection and to each read and write.
+  PersistentClient(const std::string& url, const std::string& token, Duration timeout);
+  ~PersistentClient();
+
+  /// Makes one attempt, and returns the body of a 200 response.
+  [[nodiscard]] Result<std::string> send_request(const HttpRequest& request);
+
+ private:
+  std::unique_ptr<httplib::Client> client_;
+  Duration timeout_;
+};
 
 /// Returns the body of GET /status. Sends no token, because another program may have the port.
 [[nodiscard]] Result<std::string> fetch_status_text(const std::string& url, Duration timeout);

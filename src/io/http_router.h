@@ -28,6 +28,9 @@ struct HttpRoute {
   /// If set, replaces HttpRouter::tokens. It runs on the I/O thread.
   std::function<bool(std::string_view token)> accepts_token;
   bool is_external = false;  // The TLS port serves it too.
+  /// The connection then takes another request. Over a long link, a new one would cost a round trip
+  /// and a TCP slow start.
+  bool is_persistent = false;
 };
 
 /// What an HttpServer serves. It must not change once the server has started.

@@ -118,13 +118,19 @@ class Connection {
   Connection& operator=(const Connection&) = delete;
   ~Connection() { move_to_list(nullptr); }
 
-  /// Throws if the connection fails.
-  awaitable<void> serve_request() {
+  /// Returns the object for the socket's next request, or null. Throws if the connection fails.
+  awaitable<std::unique_ptr<Connection>> serve_request() {
     stream_.expires_after(kTransferTimeout);
     if (message_stream_.tls) {
       co_await message_stream_.tls->async_handshake(asio::ssl::stream_base::server, use_awaitable);
     }
     co_await write_response(co_await process_request());
+    if (can_persist()) {
+      auto next =
+          std::make_unique<Connection>(server_, stream_.release_socket(), address_, nullptr);
+      next->move_to_list(list_);
+      co_return next;
+    }
     // To close with unread input would reset the connection, and so discard the response.
     stream_.socket().shutdown(tcp::socket::shutdown_send);
     stream_.expires_after(kLingerTimeout);
@@ -132,6 +138,7 @@ class Connection {
       buffer_.clear();
       co_await stream_.async_read_some(buffer_.prepare(buffer_.max_size()), use_awaitable);
     }
+    co_return nullptr;
   }
 
   /// Ends any pending read or write. A running handler's response is still sent.
@@ -143,6 +150,11 @@ class Connection {
   }
 
  private:
+  [[nodiscard]] bool can_persist() const {
+    return route_ != nullptr && route_->is_persistent && list_ == &server_.authorized_connections &&
+           !message_stream_.tls && parser_.is_done() && parser_.keep_alive() && buffer_.size() == 0;
+  }
+
   awaitable<HttpResponse> process_request() {
     error_code error;
     co_await http::async_read_header(message_stream_, buffer_, parser_,
@@ -289,7 +301,7 @@ class Connection {
     for (const auto& [name, value] : response.headers) {
       message.set(name, value);
     }
-    message.keep_alive(false);
+    message.keep_alive(can_persist());
     message.content_length(response.body.size());
     if (!parser_.is_header_done() || parser_.get().method() != http::verb::head) {
       message.body() = std::move(response.body);
@@ -326,7 +338,9 @@ class Connection {
 };
 
 awaitable<void> serve_connection(std::unique_ptr<Connection> connection) {
-  co_await connection->serve_request();
+  while (connection) {
+    connection = co_await connection->serve_request();
+  }
 }
 
 }  // namespace

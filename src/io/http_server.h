@@ -12,8 +12,8 @@ namespace kestrel {
 
 class TlsContext;
 
-/// Serves one request on each connection, from one I/O thread and the routes' worker pools. A
-/// request's token and size are checked before its body is read.
+/// Serves one request on each connection, except for HttpRoute::is_persistent, from one I/O thread
+/// and the routes' worker pools. A request's token and size are checked before its body is read.
 class HttpServer {
  public:
   static constexpr std::size_t kMaxHeaderBytes = 16 << 10;
