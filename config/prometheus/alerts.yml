@@ -176,6 +176,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} cannot send its feed, or lacks some of the day's messages"
+      - alert: KestrelStandbyBehind
+        expr: kestrel_admin_standby_failing > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no current standby, so it confirms no action"
       - alert: KestrelReceiveDrops
         expr: increase(kestrel_udp_receive_drops_total[1m]) > 0
         for: 2m

@@ -42,7 +42,17 @@ Result<> run_admin_node(NodeRuntime& runtime) {
   ClusterAccess cluster{runtime.get_deployment(), context.genesis, runtime.get_event_loop(), node};
   AuditMirror audit{**store, cluster, context.node_id, node.get_audit_failure_gauge()};
   OutcomeResolver resolver{audit, cluster, context.node_id};
-  ApiServer api{cluster, audit, context.node_id};
+  Metric& standby_gauge = context.metrics.add_gauge(
+      "admin_standby_failing", "1 while a configured standby is unreachable or behind");
+  std::unique_ptr<StandbyMonitor> standby;
+  if (runtime.get_deployment().standby.is_configured()) {
+    KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
+      standby = std::make_unique<StandbyMonitor>(runtime.get_deployment(), context.genesis,
+                                                 standby_gauge);
+      return Result<>{};
+    }));
+  }
+  ApiServer api{cluster, audit, standby.get(), context.node_id};
   api.add_routes(runtime.get_http_router());
   audit.add_routes(runtime.get_http_router());
   runtime.get_http_router().add_route(

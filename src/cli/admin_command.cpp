@@ -104,12 +104,20 @@ void add_action_defaults(Json& values) {
   }
 }
 
-/// Fails for a refusal, and if the output cannot be written.
+bool has_result(const HttpResponse& response) {
+  return response.status == 200 || response.status == admin::kNotCopied.http_status;
+}
+
+/// Fails for a refusal, for an action that is not copied, and if the output cannot be written.
 Result<> print_response(const HttpResponse& response, bool is_json) {
   if (is_json || response.get_header_value("Content-Type") == "text/csv") {
     std::fputs(response.body.c_str(), stdout);
-  } else if (response.status == 200) {
-    std::fputs(format_report(Json::parse(response.body)).c_str(), stdout);
+  } else if (has_result(response)) {
+    Json body = Json::parse(response.body);
+    if (response.status != 200) {
+      body.erase("error");  // It goes to standard error.
+    }
+    std::fputs(format_report(body).c_str(), stdout);
   }
   return response.status == 200 ? flush_output() : make_error("{}", get_error_message(response));
 }
@@ -144,7 +152,7 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   const auto response = endpoint.is_ordered(values.contains("update"))
                             ? client->call_ordered_endpoint(endpoint, values, *upload)
                             : client->call_endpoint(endpoint, values, *upload);
-  if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
+  if (endpoint.kind == EndpointKind::kQuery || (response && !has_result(*response))) {
     KESTREL_RETURN_IF_ERROR(response);
     return print_response(*response, options.is_json).map([&] {
       print_warnings(*response, values);

@@ -12,6 +12,7 @@
 #include "cli/journal_command.h"
 #include "cli/migrate_command.h"
 #include "cli/node_command.h"
+#include "cli/standby_command.h"
 #include "cli/verify_command.h"
 
 namespace {
@@ -31,6 +32,7 @@ int run_command(int argc, char** argv) {
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
   app.require_subcommand(1);
   kestrel::add_cluster_command(app);
+  kestrel::add_standby_command(app);
   kestrel::add_bench_command(app);
   kestrel::add_verify_command(app);
   kestrel::add_admin_commands(app);

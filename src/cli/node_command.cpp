@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
+#include <csignal>
 #include <thread>
 
 #include "accounts/account_service.h"
@@ -14,6 +14,7 @@
 #include "cluster/storage_routes.h"
 #include "config/genesis_file.h"
 #include "config/password_key_record.h"
+#include "core/sleep.h"
 #include "engine/engine_node.h"
 #include "feed/feed_service.h"
 #include "gateway/gateway.h"
@@ -22,6 +23,8 @@
 #include "record/record_service.h"
 #include "record/reject_route.h"
 #include "recovery/generation_record.h"
+#include "recovery/promotion_record.h"
+#include "recovery/standby_process.h"
 #include "sequencer/sequencer_node.h"
 
 namespace kestrel {
@@ -56,14 +59,10 @@ Result<> run_gateway(NodeRuntime& runtime) {
 /// Returns false if a stop is requested first.
 bool wait_until_healthy(const NodeRuntime& runtime, const std::stop_token& stop_token) {
   constexpr Duration kPollInterval = 10ms;
-  std::mutex mutex;
-  std::unique_lock lock{mutex};
-  std::condition_variable_any condition;
   while (!runtime.get_context().metrics.is_healthy()) {
-    if (stop_token.stop_requested()) {
+    if (!sleep_unless_stopped(stop_token, kPollInterval)) {
       return false;
     }
-    condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
   }
   return true;
 }
@@ -104,6 +103,9 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
     add_repair_routes(runtime, *node);
+    if (node->get_replica().check_directory()) {
+      KESTREL_RETURN_IF_ERROR(add_standby_route(runtime));
+    }
     history::add_stream_check_route(runtime.get_http_router(), config.data_directory);
     admin::add_kill_row_route(runtime,
                               std::bind_front(&AdminProcessor::list_kill_audit_rows,
@@ -145,10 +147,34 @@ void record_config_when_healthy(const NodeRuntime& runtime, const std::stop_toke
   }
 }
 
+/// Stops the node when the standby reports its promotion. A gateway asks before it takes a client.
+Result<> run_until_promotion(NodeRuntime& runtime,
+                             const std::function<Result<>(NodeRuntime&)>& run_node) {
+  PromotionWatch watch{runtime.get_deployment(), runtime.get_context().genesis};
+  if (runtime.get_node_config().id.role == Role::kGateway) {
+    KESTREL_RETURN_IF_ERROR(watch.check_standby());
+  }
+  Result<> watch_result;
+  std::jthread watch_thread;
+  KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
+    watch_thread = std::jthread{[&](const std::stop_token& stop_token) {
+      watch_result = watch.watch_standby(stop_token);
+      if (!watch_result) {
+        ::kill(::getpid(), SIGTERM);
+      }
+    }};
+    return Result<>{};
+  }));
+  const Result<> result = run_node(runtime);
+  watch_thread = {};
+  return result ? watch_result : result;
+}
+
 Result<> run_configured_node(NodeRuntime& runtime,
                              const std::function<Result<>(NodeRuntime&)>& run_node) {
   const Deployment& deployment = runtime.get_deployment();
   KESTREL_RETURN_IF_ERROR(check_password_key(deployment));
+  KESTREL_RETURN_IF_ERROR(check_no_recorded_promotion(deployment, runtime.get_context().genesis));
   add_data_directory_route(runtime);
   std::jthread record_thread;
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
@@ -158,7 +184,8 @@ Result<> run_configured_node(NodeRuntime& runtime,
     }
     return Result<>{};
   }));
-  return run_node(runtime);
+  return deployment.standby.is_configured() ? run_until_promotion(runtime, run_node)
+                                            : run_node(runtime);
 }
 
 }  // namespace

@@ -5,10 +5,10 @@
 #include "config/settings.h"
 #include "config/whole_file.h"
 #include "recovery/audit_files.h"
-#include "recovery/backup.h"
 #include "recovery/generation_record.h"
 #include "recovery/journal_carryover.h"
 #include "recovery/new_generation.h"
+#include "recovery/restore.h"
 #include "recovery/voided_executions.h"
 
 namespace kestrel {
@@ -55,12 +55,6 @@ Result<Sources> classify_sources(const LocalCluster& cluster, const GenerationOp
     add_directory(node_id, cluster.get_deployment().find_node(node_id)->data_directory);
   }
   return sources;
-}
-
-void print_warnings(std::span<const std::string> warnings) {
-  for (const std::string& warning : warnings) {
-    fmt::print(stderr, "warning: {}\n", warning);
-  }
 }
 
 void add_generation_option(CLI::App& command, unsigned& min_generation) {
@@ -200,17 +194,9 @@ void add_restore_command(CLI::App& parent) {
   const auto options = std::make_shared<RestoreOptions>();
   auto& command =
       *parent.add_subcommand("restore", "Create a cluster that continues from a backup");
-  command.add_option("DIR", options->directory, "Cluster directory to create")->required();
+  add_restore_options(command, *options);
   command.add_option("BACKUP", *backup_directory, "Written by `kestrel cluster backup`")
       ->required();
-  command.add_option("--host", options->launch.host,
-                     "Host name; default: by this machine's addresses");
-  command
-      .add_option("--hosts", options->host_entries,
-                  "New hosts, as for `init`; each replaces the config's host at the same index")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  add_generation_option(command, options->min_generation);
   set_action(command, [options, backup_directory] {
     return restore_backup(*backup_directory, *options).map([&](const BackupSummary& summary) {
       print_warnings(summary.warnings);
@@ -223,6 +209,24 @@ void add_restore_command(CLI::App& parent) {
 }
 
 }  // namespace
+
+void print_warnings(std::span<const std::string> warnings) {
+  for (const std::string& warning : warnings) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
+void add_restore_options(CLI::App& command, RestoreOptions& options) {
+  command.add_option("DIR", options.directory, "Cluster directory to create")->required();
+  command.add_option("--host", options.launch.host,
+                     "Host name; default: by this machine's addresses");
+  command
+      .add_option("--hosts", options.host_entries,
+                  "New hosts, as for `init`; each replaces the config's host at the same index")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_generation_option(command, options.min_generation);
+}
 
 void add_recovery_commands(CLI::App& parent) {
   add_generation_command(parent);

@@ -1,8 +1,17 @@
 #pragma once
 
+#include <span>
+
 #include "cli/command.h"
 
 namespace kestrel {
+
+struct RestoreOptions;
+
+void print_warnings(std::span<const std::string> warnings);
+
+/// Adds the argument DIR and the options. `options` must outlive parsing.
+void add_restore_options(CLI::App& command, RestoreOptions& options);
 
 /// Adds new-generation, backup and restore to `kestrel cluster`.
 void add_recovery_commands(CLI::App& parent);

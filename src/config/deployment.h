@@ -36,6 +36,15 @@ struct RecordConfig {
   std::filesystem::path archive_directory = "archive";
 };
 
+/// The process at a distant site that copies the stream. See docs/sites.md.
+struct StandbyConfig {
+  std::string address;  // IPv4, in dotted decimal. Empty if the cluster has no standby.
+  std::uint16_t port = 16'999;
+  Duration timeout = 3s;  // For the copy of an action, and the lag at which withdrawals end.
+
+  [[nodiscard]] bool is_configured() const { return !address.empty(); }
+};
+
 struct HostConfig {
   std::string name;
   std::string address;  // IPv4, in dotted decimal. The host's nodes bind all their ports to it.
@@ -73,6 +82,7 @@ struct Deployment {
   ClusterConfig cluster;
   FeedConfig feed;
   RecordConfig record;
+  StandbyConfig standby;
   std::vector<HostConfig> hosts;
   std::vector<NodeConfig> nodes;
   std::vector<int> background_cpus;      // For disk and HTTP threads. Empty means any CPU.

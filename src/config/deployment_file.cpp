@@ -66,27 +66,6 @@ Result<> read_config(Deployment& deployment) {
   return {};
 }
 
-Result<> read_secrets(Deployment& deployment) {
-  const fs::path& path = deployment.secrets_path;
-  const auto file = load_versioned_table(path, kSecretsVersion);
-  KESTREL_RETURN_IF_ERROR(file);
-  if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
-    return make_error("{} is accessible to all users; restrict it with chmod 600", path.string());
-  }
-  KESTREL_RETURN_IF_ERROR(read_settings(file->table, bind_secret_settings(deployment),
-                                        {"cluster_key", "password_key", "admin_token"}));
-  constexpr std::size_t kMinTokenLength = 16;
-  const auto is_short = [](const std::string& token) { return token.size() < kMinTokenLength; };
-  if (deployment.admin_token.empty() ||
-      std::ranges::any_of(list_admin_tokens(deployment), is_short)) {
-    return make_error("{}: admin_token must have at least {} characters", path.string(),
-                      kMinTokenLength);
-  }
-  const std::vector<SecretKey> password_keys = list_password_keys(deployment);
-  deployment.cluster.alternate_password_keys.assign(password_keys.begin() + 1, password_keys.end());
-  return {};
-}
-
 void fill_derived_values(Deployment& deployment) {
   deployment.cluster.engine_count = deployment.count_nodes(Role::kEngine) / kReplicaCount;
   deployment.cluster.gateway_count = deployment.count_nodes(Role::kGateway);
@@ -150,6 +129,27 @@ Result<Deployment> load_layout(const fs::path& path) {
     return make_error("{}: {}", deployment->config_path.string(), result.error().message);
   }
   return deployment;
+}
+
+Result<> read_secrets(Deployment& deployment) {
+  const fs::path& path = deployment.secrets_path;
+  const auto file = load_versioned_table(path, kSecretsVersion);
+  KESTREL_RETURN_IF_ERROR(file);
+  if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
+    return make_error("{} is accessible to all users; restrict it with chmod 600", path.string());
+  }
+  KESTREL_RETURN_IF_ERROR(read_settings(file->table, bind_secret_settings(deployment),
+                                        {"cluster_key", "password_key", "admin_token"}));
+  constexpr std::size_t kMinTokenLength = 16;
+  const auto is_short = [](const std::string& token) { return token.size() < kMinTokenLength; };
+  if (deployment.admin_token.empty() ||
+      std::ranges::any_of(list_admin_tokens(deployment), is_short)) {
+    return make_error("{}: admin_token must have at least {} characters", path.string(),
+                      kMinTokenLength);
+  }
+  const std::vector<SecretKey> password_keys = list_password_keys(deployment);
+  deployment.cluster.alternate_password_keys.assign(password_keys.begin() + 1, password_keys.end());
+  return {};
 }
 
 Result<Deployment> load_deployment(const fs::path& path) {

@@ -10,6 +10,9 @@ inline constexpr const char* kConfigFileName = "cluster.toml";
 /// host resolves them against its own cluster directory.
 [[nodiscard]] Result<Deployment> load_unresolved_layout(const std::filesystem::path& path);
 
+/// Sets the secrets of a layout from its `secrets_path`.
+[[nodiscard]] Result<> read_secrets(Deployment& deployment);
+
 /// Reads one key of a secrets file, whatever its permissions.
 [[nodiscard]] Result<SecretKey> load_identity_key(const std::filesystem::path& secrets_path);
 

@@ -123,6 +123,10 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("record.quota_bytes", deployment.record.quota_bytes, 1 << 16, kMaxBytes),
       bind_setting("record.archive_directory", deployment.record.archive_directory),
 
+      bind_setting("standby.address", deployment.standby.address),
+      bind_setting("standby.port", deployment.standby.port, 1, UINT16_MAX),
+      bind_setting("standby.timeout", deployment.standby.timeout),
+
       bind_setting("gateway.gap_timeout", gateway.gap_timeout),
       bind_setting("gateway.hold_timeout", gateway.hold_timeout),
       bind_setting("gateway.overload_timeout", gateway.overload_timeout),

@@ -19,14 +19,18 @@ std::optional<std::uint32_t> parse_dotted_address(const std::string& text) {
   return ntohl(address.s_addr);
 }
 
+bool is_unicast_address(const std::string& text) {
+  const auto address = parse_dotted_address(text);
+  return address && *address != INADDR_ANY && !IN_MULTICAST(*address);
+}
+
 Result<> validate_hosts(const Deployment& deployment) {
   std::map<std::string, std::string> names_by_address;
   for (const HostConfig& host : deployment.hosts) {
     if (deployment.find_host(host.name) != &host) {
       return make_error("host \"{}\" is defined twice", host.name);
     }
-    const auto address = parse_dotted_address(host.address);
-    if (!address || *address == INADDR_ANY || IN_MULTICAST(*address)) {
+    if (!is_unicast_address(host.address)) {
       return make_error("address \"{}\" of host \"{}\" is not a unicast IPv4 address", host.address,
                         host.name);
     }
@@ -34,6 +38,13 @@ Result<> validate_hosts(const Deployment& deployment) {
       return make_error(R"(hosts "{}" and "{}" both have address {})", owner->second, host.name,
                         host.address);
     }
+  }
+  return {};
+}
+
+Result<> validate_standby(const StandbyConfig& standby) {
+  if (standby.is_configured() && !is_unicast_address(standby.address)) {
+    return make_error("standby.address \"{}\" is not a unicast IPv4 address", standby.address);
   }
   return {};
 }
@@ -233,6 +244,7 @@ Result<> validate_deployment(const Deployment& deployment) {
   KESTREL_RETURN_IF_ERROR(validate_resources(deployment));
   KESTREL_RETURN_IF_ERROR(validate_multicast(deployment));
   KESTREL_RETURN_IF_ERROR(validate_feed(deployment));
+  KESTREL_RETURN_IF_ERROR(validate_standby(deployment.standby));
   KESTREL_RETURN_IF_ERROR(validate_prefix(deployment.shared_memory_prefix));
   return validate_timeouts(deployment.cluster);
 }

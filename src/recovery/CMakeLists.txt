@@ -1,1 +1,1 @@
-kestrel_add_library(recovery kestrel_cluster kestrel_migrate)
+kestrel_add_library(recovery kestrel_cluster kestrel_migrate kestrel_standby)

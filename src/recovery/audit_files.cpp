@@ -160,21 +160,6 @@ Result<std::vector<Json>> read_spooled_records(const LocalCluster& cluster) {
   return records;
 }
 
-/// Adds an audit file to `directory`. A record that another file has too is listed once.
-Result<> write_kill_records(const fs::path& directory, std::span<const Json> records) {
-  if (records.empty()) {
-    return {};
-  }
-  std::random_device random_source;
-  const auto store = admin::AuditStore::open(
-      directory, fmt::format("kills-{:08x}{:08x}.jsonl", random_source(), random_source()));
-  KESTREL_RETURN_IF_ERROR(store);
-  for (const Json& record : records) {
-    (*store)->append_record((*store)->allocate_number(), record);
-  }
-  return (*store)->sync_own_file();
-}
-
 Result<> check_has_outcomes(const fs::path& directory, std::span<const CompletedRequest> requests) {
   const AuditedRequests audited_requests = read_audited_requests({&directory, 1});
   // The sequence of a kill rises once the engines have confirmed it.
@@ -207,6 +192,20 @@ Result<> merge_audit_files(std::span<const fs::path> sources, const fs::path& de
     KESTREL_RETURN_IF_ERROR(merge_copies(copies, destination / name));
   }
   return sync_file_system(destination);
+}
+
+Result<> write_kill_records(const fs::path& directory, std::span<const Json> records) {
+  if (records.empty()) {
+    return {};
+  }
+  std::random_device random_source;
+  const auto store = admin::AuditStore::open(
+      directory, fmt::format("kills-{:08x}{:08x}.jsonl", random_source(), random_source()));
+  KESTREL_RETURN_IF_ERROR(store);
+  for (const Json& record : records) {
+    (*store)->append_record((*store)->allocate_number(), record);
+  }
+  return (*store)->sync_own_file();
 }
 
 Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <span>
 
+#include "admin/event_json.h"
 #include "cluster/local_cluster.h"
 #include "recovery/journal_tail.h"
 #include "recovery/surviving_state.h"
@@ -15,6 +16,10 @@ namespace kestrel {
 /// intact. Fails if there is none, or if two intact copies differ. `destination` may be a source.
 [[nodiscard]] Result<> merge_audit_files(std::span<const std::filesystem::path> sources,
                                          const std::filesystem::path& destination);
+
+/// Adds an audit file to `directory`. A record that another file has too is listed once.
+[[nodiscard]] Result<> write_kill_records(const std::filesystem::path& directory,
+                                          std::span<const Json> records);
 
 /// Merges all nodes' audit files and the kill rows of `state` into `destination`. A record may be
 /// on one disk only, so if an admin node cannot be read, it fails unless the others have the

@@ -3,7 +3,8 @@
 #include <filesystem>
 
 #include "cluster/local_cluster.h"
-#include "core/ids.h"
+#include "recovery/surviving_state.h"
+#include "wire/stream_messages.h"
 
 // A backup is a directory with the cluster's config, keys and genesis, one sequencer replica's
 // files in sequencer/, the audit record in audit/, and a manifest.
@@ -21,16 +22,19 @@ struct BackupSummary {
 [[nodiscard]] Result<BackupSummary> create_backup(const LocalCluster& cluster,
                                                   const std::filesystem::path& backup_directory);
 
-struct RestoreOptions {
-  std::filesystem::path directory;  // Of the cluster to create.
-  LaunchOptions launch;
-  unsigned min_generation = 0;
-  std::vector<std::string> host_entries;  // If not empty, the argument of replace_hosts.
-};
+// A restore shares the following steps.
 
-/// Verifies the backup, and creates a cluster that continues from it, with a market halt. It
-/// replaces no other cluster's data.
-[[nodiscard]] Result<BackupSummary> restore_backup(const std::filesystem::path& backup_directory,
-                                                   const RestoreOptions& options);
+/// Does nothing without that file, which operators may delete once its passwords are distributed.
+void copy_credentials(const std::filesystem::path& source,
+                      const std::filesystem::path& destination);
+
+[[nodiscard]] BackupSummary make_summary(const SurvivingState& state,
+                                         std::span<const SequenceRange> lost_ranges);
+
+/// Calls `fill_directory` on `directory`. If that fails, removes the directory if it is new, and
+/// otherwise the files that would make it a cluster directory.
+[[nodiscard]] Result<BackupSummary> create_directory_with(
+    const std::filesystem::path& directory,
+    const std::function<Result<BackupSummary>()>& fill_directory);
 
 }  // namespace kestrel

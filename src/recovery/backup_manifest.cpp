@@ -16,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kBackupVersion = 2;
-constexpr const char* kManifestName = "manifest.json";
 constexpr std::string_view kConfigMark = "# Part of a backup, whose files manifest.json lists.\n";
 
 Result<std::string> compute_file_hash(const fs::path& path) {

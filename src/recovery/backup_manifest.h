@@ -12,6 +12,8 @@
 
 namespace kestrel {
 
+inline constexpr const char* kManifestName = "manifest.json";
+
 /// Copies the config, with that first line. It precedes the other files, so that no interrupted
 /// backup passes as one of version 1.
 [[nodiscard]] Result<> write_marked_config(const std::filesystem::path& config_path,

@@ -75,9 +75,11 @@ class JournalSources {
   void on_carried_range(SequenceRange range) { lost_ranges_.remove_range(range); }
 
   [[nodiscard]] std::optional<fs::path> find_whole_file(const std::string& name,
-                                                        SequenceRange range) const {
+                                                        SequenceRange range,
+                                                        JournalTransfer transfer) const {
     for (std::size_t index = 0; index < disks_.size(); ++index) {
-      if (is_whole_file(*disks_[index], name, range)) {
+      if (transfer == JournalTransfer::kLink ? is_final_file(*disks_[index], name, range)
+                                             : is_whole_file(*disks_[index], name, range)) {
         return directories_[index] / name;
       }
     }
@@ -120,6 +122,13 @@ class JournalSources {
 
  private:
   explicit JournalSources(const SurvivingState& state) : log_events_{state.unjournaled_events} {}
+
+  /// Returns whether the closed file `name` exists, and no open one is replacing it.
+  [[nodiscard]] bool is_final_file(DiskReader& disk, const std::string& name,
+                                   SequenceRange range) const {
+    return disk.open_file(name) &&
+           !disk.open_file(layout_->format_name(range.last, JournalFileKind::kOpen));
+  }
 
   Result<> add_directory(const fs::path& directory) {
     auto disk = open_posix_disk_reader(directory);
@@ -178,12 +187,16 @@ class JournalSources {
 /// Journals can have terabytes, so a replica's own file is linked. Any other is copied: through a
 /// link, one bad block would damage several replicas, or a backup as well.
 Result<> transfer_file(const fs::path& source, const fs::path& own_directory,
-                       const fs::path& directory) {
+                       const fs::path& directory, JournalTransfer transfer) {
   std::error_code error;
-  if (fs::equivalent(source.parent_path(), own_directory, error)) {
+  const bool should_link = transfer == JournalTransfer::kLink ||
+                           fs::equivalent(source.parent_path(), own_directory, error);
+  if (should_link) {
     fs::create_hard_link(source, directory / source.filename(), error);
-  } else {
+  }
+  if (!should_link || error == std::errc::cross_device_link) {
     try {
+      error.clear();
       copy_regular_file(source, directory / source.filename());
     } catch (const fs::filesystem_error& copy_error) {
       error = copy_error.code();
@@ -195,7 +208,8 @@ Result<> transfer_file(const fs::path& source, const fs::path& own_directory,
 }
 
 Result<> write_journals(JournalSources& sources, JournalLayout layout, const Genesis& next_genesis,
-                        const fs::path& own_directory, const fs::path& directory) {
+                        const fs::path& own_directory, const fs::path& directory,
+                        JournalTransfer transfer) {
   const auto disk = open_posix_disk(directory, directory / "marker");
   KESTREL_RETURN_IF_ERROR(disk);
   TradeJournalWriter writer{**disk, layout};
@@ -208,8 +222,8 @@ Result<> write_journals(JournalSources& sources, JournalLayout layout, const Gen
       const SequenceRange range = layout.get_file_range(after + 1);
       const std::string name = layout.format_name(range.last, JournalFileKind::kClosed);
       if (const auto path =
-              range.last <= last ? sources.find_whole_file(name, range) : std::nullopt) {
-        KESTREL_RETURN_IF_ERROR(transfer_file(*path, own_directory, directory));
+              range.last <= last ? sources.find_whole_file(name, range, transfer) : std::nullopt) {
+        KESTREL_RETURN_IF_ERROR(transfer_file(*path, own_directory, directory, transfer));
         sources.on_carried_range(range);
       } else {
         KESTREL_RETURN_IF_ERROR(
@@ -236,7 +250,8 @@ Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& stat
 }
 
 Result<> carry_over_journals(const ClusterConfig& config, const SurvivingState& state,
-                             const fs::path& own_directory, const fs::path& directory) {
+                             const fs::path& own_directory, const fs::path& directory,
+                             JournalTransfer transfer) {
   const auto own_source = std::ranges::find_if(state.sources, [&](const SourceSummary& source) {
     std::error_code ignored_error;  // `own_directory` may be lost.
     return fs::equivalent(source.directory, own_directory, ignored_error);
@@ -246,7 +261,7 @@ Result<> carry_over_journals(const ClusterConfig& config, const SurvivingState& 
   const JournalLayout layout = sources->get_layout().value_or(
       JournalLayout::from_segment_size(config.replication.segment_bytes));
   KESTREL_RETURN_IF_ERROR(
-      write_journals(*sources, layout, state.next_genesis, own_directory, directory));
+      write_journals(*sources, layout, state.next_genesis, own_directory, directory, transfer));
   return sync_file_system(directory);
 }
 

@@ -363,7 +363,8 @@ std::vector<std::string> describe_unidentified_actions(const SurvivingState& sta
   return descriptions;
 }
 
-Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state) {
+Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state,
+                          JournalTransfer transfer) {
   const Deployment& deployment = cluster.get_deployment();
   const unsigned generation = state.next_genesis.generation;
   const std::vector<fs::path> directories = list_sequencer_directories(cluster);
@@ -374,7 +375,10 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
   KESTREL_RETURN_IF_ERROR(remove_staged_journals(cluster, generation));
   for (const fs::path& directory : directories) {
     KESTREL_RETURN_IF_ERROR(carry_over_journals(deployment.cluster, state, directory,
-                                                get_staging_path(directory, generation)));
+                                                get_staging_path(directory, generation), transfer));
+    if (transfer == JournalTransfer::kLink) {
+      break;  // The other replicas copy the journal from this one, while the group runs.
+    }
   }
   KESTREL_RETURN_IF_ERROR(
       write_genesis(get_staging_record_path(deployment, generation), state.next_genesis));

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "cluster/local_cluster.h"
-#include "recovery/surviving_state.h"
+#include "recovery/journal_carryover.h"
 
 namespace kestrel {
 
 // Entries of a backup directory.
 inline constexpr const char* kBackupSequencerName = "sequencer";
+inline constexpr const char* kBackupAuditName = "audit";
 inline constexpr const char* kSecretsName = "secrets.toml";
 inline constexpr const char* kGenesisName = "genesis.bin";
 
@@ -30,7 +31,8 @@ struct GenerationSources {
 
 /// Gives this host's sequencer replicas the surviving trade journals, and calls install_generation.
 /// The replicas of other hosts copy them once they run.
-[[nodiscard]] Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state);
+[[nodiscard]] Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state,
+                                        JournalTransfer transfer = JournalTransfer::kCopy);
 
 /// Archives the current genesis and this host's data directories, and installs `next_genesis`.
 /// No old data is deleted. If it is interrupted, no node can start until it has been repeated.

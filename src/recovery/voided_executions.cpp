@@ -406,6 +406,25 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
   return result;
 }
 
+std::vector<std::string> describe_surviving_matches(const ClusterConfig& config,
+                                                    const Genesis& genesis,
+                                                    const SurvivingState& state) {
+  SurvivorFinder finder{genesis, state};
+  std::vector<std::string> descriptions;
+  for (std::size_t index = 0; index < config.engine_count; ++index) {
+    const std::uint64_t base = get_engine_base(static_cast<EngineId>(index), genesis.generation);
+    const auto survivor = finder.find_last_survivor(MatchNumber{base});
+    descriptions.push_back(
+        survivor ? fmt::format("engine-{}: {} matches survive; match numbers {} to {} are void.",
+                               index, to_underlying(*survivor) - base, to_underlying(*survivor) + 1,
+                               base + get_generation_base(1) - 1)
+                 : fmt::format("engine-{}: its last surviving match is unknown ({}); any that the "
+                               "trade export lacks is void.",
+                               index, survivor.error().message));
+  }
+  return descriptions;
+}
+
 Result<std::optional<MatchRange>> find_unconfirmed_matches(const ClusterConfig& config,
                                                            const Genesis& genesis,
                                                            const std::filesystem::path& directory,

@@ -26,6 +26,11 @@ using EngineDirectories = std::multimap<EngineId, std::filesystem::path>;
                                                       const SurvivingState& state,
                                                       const EngineDirectories& directories);
 
+/// Returns a sentence for each engine with its last match in `state`. It needs no engine's log.
+[[nodiscard]] std::vector<std::string> describe_surviving_matches(const ClusterConfig& config,
+                                                                  const Genesis& genesis,
+                                                                  const SurvivingState& state);
+
 /// One engine's matches since the start of a generation.
 struct MatchRange {
   MatchNumber after{};

@@ -55,6 +55,7 @@ Result<std::optional<LogEntry>> CommittedLogReader::read_next_entry() {
     cursor_.advance(entry);
     if (cursor_.index == next_index_) {
       ++next_index_;
+      entry_bytes_ = entry.bytes;
       return decode_entry(cursor_, entry);
     }
   }

@@ -18,6 +18,8 @@ class CommittedLogReader {
   /// known to be committed yet. An error, such as a trimmed entry, does not advance the reader.
   [[nodiscard]] Result<std::optional<LogEntry>> read_next_entry();
 
+  /// Returns the entry that read_next_entry has just returned, as the log stores it.
+  [[nodiscard]] Bytes get_entry_bytes() const { return entry_bytes_; }
   [[nodiscard]] std::uint64_t get_next_index() const { return next_index_; }
   /// Indexes are equal on all replicas of a group, so one reader can continue where another failed.
   void seek_to_index(std::uint64_t index) { next_index_ = index; }
@@ -37,6 +39,7 @@ class CommittedLogReader {
   /// Verified entries that the scanner has passed. Those through `commit_index_` can be returned.
   ByteBuffer entries_;
   std::size_t consumed_size_ = 0;
+  Bytes entry_bytes_;
   LogCursor cursor_;  // After the consumed entries.
   std::uint64_t commit_index_ = 0;
   bool is_at_end_ = false;

@@ -3,7 +3,7 @@ list(FILTER sources EXCLUDE REGEX "/(main|[a-z_]*_test)\\.cpp$")
 add_library(kestrel_simulation STATIC ${sources})
 target_link_libraries(kestrel_simulation PUBLIC kestrel_accounts kestrel_client kestrel_engine
                       kestrel_feed kestrel_fix kestrel_gateway kestrel_checker kestrel_sequencer
-                      kestrel_test_support)
+                      kestrel_standby kestrel_test_support)
 
 add_executable(kestrel_simulator main.cpp)
 target_link_libraries(kestrel_simulator PRIVATE kestrel_simulation CLI11::CLI11)

@@ -24,12 +24,13 @@ enum class Check : std::uint8_t {
   kFeed,         // A subscriber has the engine's book, and no message ever changes.
   kFixDelivery,  // Each FIX report arrives, and repeats only with a mark and while unacknowledged.
   kFixDay,       // A FIX order enters once, and on no later day than that of its sending.
+  kStandby,      // Its disk has only committed events, and all that it has confirmed.
 };
 
 /// Indexed by Check.
 inline constexpr std::array kCheckNames{"P1",     "P2",           "P3",       "P4",       "P5",
                                         "limits", "login",        "protocol", "liveness", "history",
-                                        "feed",   "fix_delivery", "fix_day"};
+                                        "feed",   "fix_delivery", "fix_day",  "standby"};
 
 /// Ends a run. The message starts with the name of the check.
 class CheckFailure : public std::runtime_error {

@@ -8,6 +8,7 @@
 #include "simulation/fix_simulation.h"
 #include "simulation/liveness.h"
 #include "simulation/rolling_upgrade.h"
+#include "simulation/simulated_standby.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -87,7 +88,9 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
   if (RollingUpgrade::is_available()) {
     upgrade.emplace(cluster);
   }
+  SimulatedStandby standby{cluster};
   environment.scheduler.run_for(schedule_faults(cluster));
+  const Sequence fault_end_sequence = cluster.truth.get_last_sequence();
   if (upgrade) {
     upgrade->check_completion();
   }
@@ -96,7 +99,9 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
   const bool is_complete = check_liveness(cluster, administrator, has_permanent_fault);
   if (is_complete && !has_permanent_fault) {
     check_feeds_converge(cluster);
+    standby.check_catches_up(fault_end_sequence);
   }
+  standby.stop_and_check_disk();
   finish_history_checks(cluster, is_complete);
   if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.1)) {
     check_restored_group(cluster, administrator);

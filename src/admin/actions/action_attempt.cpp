@@ -90,10 +90,30 @@ bool ActionAttempt::check_attempt_record() {
   }
   if (*status && submission_.batch.empty()) {
     record_outcome();
+  } else if (*status && standby_ != nullptr && is_withdrawal()) {
+    standby_wait_time_ = read_clocks().monotonic;
+    step_ = &ActionAttempt::check_standby_is_current;
   } else if (*status) {
     begin_submission();
   } else {
     result_ = make_audit_error(status->error());
+    record_outcome();
+  }
+  return true;
+}
+
+// A promotion could undo a withdrawal whose amount has been paid out. The refusal is not the
+// outcome of the request id, because an earlier attempt may have applied.
+bool ActionAttempt::check_standby_is_current() {
+  const auto status = standby_->check_is_current(standby_wait_time_);
+  if (!status) {
+    return false;
+  }
+  if (*status) {
+    begin_submission();
+  } else {
+    result_ = make_api_error(kUnavailable, "a withdrawal is refused without a current standby: {}",
+                             status->error().message);
     record_outcome();
   }
   return true;
@@ -150,6 +170,8 @@ bool ActionAttempt::check_outcome_record() {
   if (result_ && submission_.check_completion) {
     deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
     step_ = &ActionAttempt::check_completion;
+  } else {
+    await_standby_copy();
   }
   return true;
 }
@@ -167,8 +189,58 @@ bool ActionAttempt::check_completion() {
         kOutcomeUnknown, "the action is applied, but is not known to be complete: {}",
         is_complete ? "an engine is still executing it" : is_complete.error().message);
   }
-  step_ = nullptr;
+  await_standby_copy();
   return true;
+}
+
+bool ActionAttempt::check_standby_copy() {
+  const auto status = standby_->check_has_synced(awaited_sequence_, standby_wait_time_);
+  if (!status) {
+    return false;
+  }
+  step_ = nullptr;
+  if (!*status) {
+    report_missing_copy(status->error().message);
+  }
+  return true;
+}
+
+void ActionAttempt::await_standby_copy() {
+  step_ = nullptr;
+  if (standby_ == nullptr || !result_ || submission_.batch.empty() ||
+      submission_.batch.front().is_dry_run) {
+    return;
+  }
+  // An action with a completion check has had effects after its own sequence.
+  const ApiResult<Sequence> sequence =
+      submission_.check_completion ? call_->begin_read() : reply_->get_reply()->sequence;
+  if (!sequence) {
+    report_missing_copy(sequence.error().message);
+    return;
+  }
+  awaited_sequence_ = *sequence;
+  standby_wait_time_ = read_clocks().monotonic;
+  step_ = &ActionAttempt::check_standby_copy;
+}
+
+// A withdrawal gets no 2xx status, on which a caller could pay the amount out.
+void ActionAttempt::report_missing_copy(const std::string& cause) {
+  const std::string message = fmt::format(
+      "the action is in effect, but is not copied, so the loss of this site would undo it: {}",
+      cause);
+  if (is_withdrawal()) {
+    result_ = make_api_error(kOutcomeUnknown, "{}", message);
+    return;
+  }
+  is_not_copied_ = true;
+  (*result_)["code"] = kNotCopied.code;
+  (*result_)["error"] = message;
+}
+
+bool ActionAttempt::is_withdrawal() const {
+  return std::ranges::any_of(submission_.batch, [](const AdminRequest& request) {
+    return request.event.type == EventType::kWithdrawal;
+  });
 }
 
 void ActionAttempt::run_handler() {

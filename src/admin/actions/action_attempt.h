@@ -7,6 +7,7 @@
 #include "admin/api/call.h"
 #include "admin/api/endpoints.h"
 #include "admin/audit/audit_mirror.h"
+#include "admin/standby_monitor.h"
 
 namespace kestrel::admin {
 
@@ -15,20 +16,24 @@ namespace kestrel::admin {
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
 /// Only the kill switch proceeds without that: its request carries its record to the sequencer.
+/// If the cluster has a standby, an applied action is confirmed only once that has synced it.
 class ActionAttempt {
  public:
-  /// `record` describes `request`, with an unknown outcome.
+  /// `record` describes `request`, with an unknown outcome. `standby` is null if there is none.
   ActionAttempt(const Endpoint& endpoint, const ReceivedRequest& request, ApiResult<Call> call,
-                AuditMirror& audit, Json record)
+                AuditMirror& audit, StandbyMonitor* standby, Json record)
       : endpoint_{endpoint},
         call_{std::move(call)},
         audit_{audit},
+        standby_{standby},
         record_(std::move(record)),
         report_time_{request.receive_time +
                      std::min<Duration>(request.client_timeout, 1min) * 4 / 5} {}
 
   /// Returns Call::retry_later() until the attempt has ended. For one thread at a time.
   [[nodiscard]] ApiResult<Json> poll_result();
+  /// Returns whether the result is that of an action that the standby is not known to have.
+  [[nodiscard]] bool is_not_copied() const { return is_not_copied_; }
 
  private:
   /// Returns whether it has selected the next step. That is null at the end.
@@ -37,20 +42,26 @@ class ActionAttempt {
   bool resolve_issue_time();
   bool record_attempt();
   bool check_attempt_record();
+  bool check_standby_is_current();
   bool check_reply();
   bool check_outcome_record();
   bool check_completion();
+  bool check_standby_copy();
 
   void run_handler();
   void begin_submission();
   void send_submission();
   void record_outcome();
+  void await_standby_copy();
+  void report_missing_copy(const std::string& cause);
+  [[nodiscard]] bool is_withdrawal() const;
   void append_record(Step next_step);
   [[nodiscard]] bool has_timed_out() const { return read_clocks().monotonic >= deadline_; }
 
   const Endpoint& endpoint_;
   ApiResult<Call> call_;
   AuditMirror& audit_;
+  StandbyMonitor* standby_;
   Json record_;
   MonotonicTime report_time_;  // When to name unconfirmed engines, before the client times out.
   Step step_ = &ActionAttempt::resolve_issue_time;
@@ -63,6 +74,9 @@ class ActionAttempt {
   RequestKey key_;
   Submission submission_;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
+  MonotonicTime standby_wait_time_;      // The start of the current wait for the standby.
+  Sequence awaited_sequence_{};
+  bool is_not_copied_ = false;
   MonotonicTime retry_time_;
   Duration retry_interval_ = 20ms;
 };

@@ -27,6 +27,8 @@ inline constexpr ErrorKind kArchiveFailed{409, "archive_failed"};
 inline constexpr ErrorKind kNotRetained{410, "not_retained"};
 inline constexpr ErrorKind kUnavailable{503, "unavailable"};
 inline constexpr ErrorKind kOutcomeUnknown{504, "outcome_unknown"};
+/// The exception: the action is applied, but the standby lacks it. The body also has its result.
+inline constexpr ErrorKind kNotCopied{202, "not_copied"};
 /// Never sent; see Call::retry_later.
 inline constexpr ErrorKind kDeferred{0, "deferred"};
 

@@ -254,9 +254,13 @@ HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedReq
     record["arguments"]["sha256"] = compute_sha256(request.body);
   }
   const auto attempt = std::make_shared<ActionAttempt>(
-      endpoint, request, make_call(endpoint, *caller, values, request), audit_, std::move(record));
-  return {.status = HttpResponse::kDeferredStatus,
-          .resume = [attempt] { return make_response(attempt->poll_result()); }};
+      endpoint, request, make_call(endpoint, *caller, values, request), audit_, standby_,
+      std::move(record));
+  return {.status = HttpResponse::kDeferredStatus, .resume = [attempt] {
+            HttpResponse response = make_response(attempt->poll_result());
+            response.status = attempt->is_not_copied() ? kNotCopied.http_status : response.status;
+            return response;
+          }};
 }
 
 // At most one action and one query a second, so that a caller without the token cannot fill the

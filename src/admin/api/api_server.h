@@ -6,6 +6,7 @@
 #include "admin/api/call.h"
 #include "admin/api/endpoints.h"
 #include "admin/audit/audit_mirror.h"
+#include "admin/standby_monitor.h"
 #include "io/http_router.h"
 
 namespace kestrel::admin {
@@ -13,8 +14,9 @@ namespace kestrel::admin {
 /// Serves each Endpoint over HTTP: access control, argument validation and the audit record.
 class ApiServer {
  public:
-  ApiServer(ClusterAccess& cluster, AuditMirror& audit, NodeId node_id)
-      : cluster_{cluster}, audit_{audit}, node_id_{node_id} {}
+  /// `standby` is null if the cluster has none.
+  ApiServer(ClusterAccess& cluster, AuditMirror& audit, StandbyMonitor* standby, NodeId node_id)
+      : cluster_{cluster}, audit_{audit}, standby_{standby}, node_id_{node_id} {}
 
   void add_routes(HttpRouter& router);
 
@@ -29,6 +31,7 @@ class ApiServer {
 
   ClusterAccess& cluster_;
   AuditMirror& audit_;
+  StandbyMonitor* standby_;
   NodeId node_id_;
   std::atomic<std::int64_t> unauthorized_second_ = 0;  // Monotonic time of the last such record.
   std::atomic<std::int64_t> unauthorized_query_second_ = 0;

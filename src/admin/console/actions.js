@@ -58,8 +58,9 @@ async function runAction({path, title, values}) {
     });
     setStatus(`confirmed at sequence ${sequence}`, "ok");
   } catch (error) {
-    setStatus(`${error.isOutcomeUnknown ? "outcome unknown" : "refused"}: ${error.message}`, "error");
-    refusedAction = error instanceof RefusalError && !error.isOutcomeUnknown ? {title, values} : null;
+    const outcome = error.code === "not_copied" ? "applied" : error.isOutcomeUnknown ? "outcome unknown" : "refused";
+    setStatus(`${outcome}: ${error.message}`, "error");
+    refusedAction = error instanceof RefusalError && outcome === "refused" ? {title, values} : null;
   }
   clearTimeout(slowTimer);
 }

@@ -1,0 +1,75 @@
+#include "io/standby_client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "config/secrets.h"
+
+namespace kestrel {
+namespace {
+
+StandbyProgress parse_progress(const nlohmann::json& body) {
+  StandbyProgress progress{body.at("state"), body.at("error_message"), body.at("genesis_id"),
+                           Sequence{body.at("synced_sequence").get<std::uint64_t>()}};
+  if (body.contains("lag_us")) {
+    progress.lag = body.at("lag_us").get<std::int64_t>() * 1us;
+  }
+  if (body.contains("promoted_generation")) {
+    progress.promotion = {body.at("promoted_generation"), body.at("promoted_genesis_id")};
+  }
+  return progress;
+}
+
+}  // namespace
+
+Result<> StandbyProgress::check_genesis(const Genesis& genesis) const {
+  if (promotion) {
+    return make_error("the standby was promoted to generation {}", promotion->generation);
+  }
+  if (genesis_id != genesis.id) {
+    return make_error("the standby has the genesis id {:016x}, not {:016x}", genesis_id,
+                      genesis.id);
+  }
+  return {};
+}
+
+Result<> StandbyProgress::check_lag(Duration max_lag) const {
+  if (lag && *lag <= max_lag) {
+    return {};
+  }
+  return make_error("the standby {}{}{}",
+                    lag ? fmt::format("is {} ms behind", *lag / 1ms) : "has not caught up",
+                    error_message.empty() ? "" : ": ", error_message);
+}
+
+std::string format_standby_progress(const StandbyProgress& progress) {
+  nlohmann::json body{{"state", progress.state},
+                      {"error_message", progress.error_message},
+                      {"genesis_id", progress.genesis_id},
+                      {"synced_sequence", to_underlying(progress.synced_sequence)}};
+  if (progress.lag) {
+    body["lag_us"] = *progress.lag / 1us;
+  }
+  if (progress.promotion) {
+    body["promoted_generation"] = progress.promotion->generation;
+    body["promoted_genesis_id"] = progress.promotion->genesis_id;
+  }
+  return body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+StandbyClient::StandbyClient(const Deployment& deployment, Duration timeout)
+    : url_{fmt::format("http://{}:{}", deployment.standby.address, deployment.standby.port)},
+      client_{url_, list_node_tokens(deployment).front(), timeout} {}
+
+Result<StandbyProgress> StandbyClient::fetch_progress() {
+  const auto body = client_.send_request({"GET", kStandbyProgressPath});
+  if (!body) {
+    return make_error("cannot reach the standby at {}: {}", url_, body.error().message);
+  }
+  try {
+    return parse_progress(nlohmann::json::parse(*body));
+  } catch (const nlohmann::json::exception& error) {
+    return make_error("{} returned an invalid standby progress: {}", url_, error.what());
+  }
+}
+
+}  // namespace kestrel

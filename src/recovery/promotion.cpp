@@ -1,0 +1,163 @@
+#include "recovery/promotion.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <ranges>
+#include <thread>
+
+#include "admin/audit/kill_row_export.h"
+#include "admin/event_json.h"
+#include "cluster/layout_changes.h"
+#include "config/deployment_file.h"
+#include "config/genesis_file.h"
+#include "config/whole_file.h"
+#include "recovery/audit_files.h"
+#include "recovery/generation_record.h"
+#include "recovery/new_generation.h"
+#include "recovery/promotion_record.h"
+#include "recovery/standby_process.h"
+#include "recovery/voided_executions.h"
+#include "replication/log_replay.h"
+#include "storage/posix_disk.h"
+#include "storage/posix_open_file.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLockTimeout = 30s;
+constexpr Duration kLockInterval = 20ms;
+
+/// Returns the end of the standby's log, which may be growing.
+Result<LogCursor> find_log_end(const fs::path& standby_directory) {
+  auto end = open_posix_disk_reader(standby_directory / kBackupSequencerName)
+                 .and_then([](const auto& disk) { return find_last_stored_cursor(*disk); });
+  if (!end || end->index == 0) {
+    return make_error("{} has no copy of the sequencer's log{}", standby_directory.string(),
+                      end ? "; the standby has never caught up" : ": " + end.error().message);
+  }
+  return end;
+}
+
+/// The generation record reaches a promotion's generation once its cluster is installed.
+Result<> check_is_first_promotion(const fs::path& standby_directory,
+                                  std::optional<unsigned> highest_generation) {
+  const auto promotion = read_promotion(standby_directory / kPromotionName);
+  KESTREL_RETURN_IF_ERROR(promotion);
+  if (*promotion && (*promotion)->genesis_id != 0 &&
+      highest_generation >= (*promotion)->generation) {
+    return make_error(
+        "{} was already promoted to generation {}; to void that cluster too, fence it and pass "
+        "--generation {}",
+        standby_directory.string(), (*promotion)->generation, *highest_generation + 1);
+  }
+  return {};
+}
+
+/// A running standby releases the lock once it has read the record.
+Result<FileDescriptor> stop_follower(const fs::path& standby_directory, const Genesis& genesis) {
+  if (const fs::path path = standby_directory / kPromotionName; !fs::exists(path)) {
+    KESTREL_RETURN_IF_ERROR(write_promotion(path, {genesis.generation + 1U}));
+  }
+  const MonotonicTime deadline = read_clocks().monotonic + kLockTimeout;
+  while (true) {
+    auto lock = lock_path(standby_directory / kBackupSequencerName, O_RDONLY | O_DIRECTORY);
+    if (lock || read_clocks().monotonic >= deadline) {
+      return lock;
+    }
+    std::this_thread::sleep_for(kLockInterval);
+  }
+}
+
+std::string format_loss_statement(const RestorePlan& plan, const fs::path& standby_directory,
+                                  WallTime end_time) {
+  const Sequence last_sequence = plan.state.last_sequence;
+  std::string text = fmt::format(
+      "Generation {} survives through sequence {}. The copied log ends at {}.\n"
+      "Later events, all open orders, and each action that was not confirmed and has a later "
+      "sequence are void.\n",
+      plan.genesis.generation, last_sequence, format_time(end_time));
+  for (const std::string& line : describe_surviving_matches(plan.cluster.get_deployment().cluster,
+                                                            plan.genesis, plan.state)) {
+    text += line + "\n";
+  }
+  if (const unsigned next = plan.state.next_genesis.generation;
+      next > plan.genesis.generation + 1U) {
+    text += fmt::format("Each later generation before {} is void.\n", next);
+  }
+  const fs::path audit_directory = standby_directory / kBackupAuditName;
+  const AuditedRequests requests = read_audited_requests({&audit_directory, 1});
+  if (const std::ranges::subrange lost{requests.upper_bound(last_sequence), requests.end()};
+      !lost.empty()) {
+    text += fmt::format("The audit record has void actions at these sequences: {}.\n",
+                        fmt::join(lost | std::views::keys, ", "));
+  }
+  return text;
+}
+
+Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Genesis& genesis,
+                                             const RestoreOptions& options,
+                                             PromotionSummary& summary) {
+  const fs::path standby_directory = standby.get_directory();
+  auto layout = load_unresolved_layout(standby.config_path);
+  KESTREL_RETURN_IF_ERROR(layout);
+  layout->config_path = options.directory / kConfigFileName;
+  layout->standby.address.clear();
+  KESTREL_RETURN_IF_ERROR(replace_hosts(*layout, options.host_entries));
+  KESTREL_RETURN_IF_ERROR(write_config(std::move(*layout)));
+  KESTREL_RETURN_IF_ERROR(check_no_node_answers(standby));
+  KESTREL_RETURN_IF_ERROR(find_log_end(standby_directory));
+  KESTREL_RETURN_IF_ERROR(
+      check_generation_is_known(standby, genesis.generation, options.min_generation));
+  const auto highest_generation = read_highest_generation(standby);
+  KESTREL_RETURN_IF_ERROR(highest_generation);
+  if (options.min_generation == 0) {
+    KESTREL_RETURN_IF_ERROR(check_is_first_promotion(standby_directory, *highest_generation));
+  }
+
+  const auto lock = stop_follower(standby_directory, genesis);
+  KESTREL_RETURN_IF_ERROR(lock);
+  const auto log_end = find_log_end(standby_directory);
+  KESTREL_RETURN_IF_ERROR(log_end);
+  const auto plan =
+      plan_restore(standby_directory, options.directory, options.launch,
+                   std::max(options.min_generation, highest_generation->value_or(0) + 1));
+  KESTREL_RETURN_IF_ERROR(plan);
+  const Genesis& next_genesis = plan->state.next_genesis;
+  KESTREL_RETURN_IF_ERROR(write_promotion(standby_directory / kPromotionName,
+                                          {next_genesis.generation, next_genesis.id}));
+  summary.loss_statement =
+      format_loss_statement(*plan, standby_directory, log_end->get_time().wall);
+  summary.statement_path =
+      options.directory / fmt::format("loss-statement.generation-{}.txt", genesis.generation);
+  KESTREL_RETURN_IF_ERROR(
+      replace_whole_file(summary.statement_path, summary.loss_statement, kPublicFileMode));
+  // The log has the record of a kill that the copy of the audit record may lack.
+  KESTREL_RETURN_IF_ERROR(write_kill_records(
+      standby_directory / kBackupAuditName, admin::make_kill_records(plan->state.kill_audit_rows)));
+  auto restore = install_restore(*plan, standby_directory, JournalTransfer::kLink);
+  KESTREL_RETURN_IF_ERROR(restore);
+  KESTREL_RETURN_IF_ERROR(record_generation(standby, next_genesis.generation));
+  return restore;
+}
+
+}  // namespace
+
+Result<PromotionSummary> promote_standby(const fs::path& standby_directory,
+                                         const RestoreOptions& options) {
+  const auto standby = load_standby_deployment(standby_directory);
+  KESTREL_RETURN_IF_ERROR(standby);
+  const auto genesis = load_genesis(*standby);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  PromotionSummary summary;
+  auto restore = create_cluster_directory(options.directory, [&] {
+    return fill_cluster_directory(*standby, *genesis, options, summary);
+  });
+  KESTREL_RETURN_IF_ERROR(restore);
+  summary.restore = std::move(*restore);
+  return summary;
+}
+
+}  // namespace kestrel

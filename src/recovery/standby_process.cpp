@@ -1,0 +1,307 @@
+#include "recovery/standby_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "admin/audit/audit_mirror.h"
+#include "config/deployment_file.h"
+#include "config/genesis_file.h"
+#include "config/secrets.h"
+#include "config/whole_file.h"
+#include "core/sleep.h"
+#include "io/node_health.h"
+#include "io/node_routes.h"
+#include "recovery/backup_manifest.h"
+#include "recovery/generation_record.h"
+#include "recovery/new_generation.h"
+#include "recovery/promotion_record.h"
+#include "recovery/restore.h"
+#include "standby/copy_source.h"
+#include "standby/follower.h"
+#include "standby/source_tracker.h"
+#include "storage/posix_disk.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace standby;
+
+constexpr const char* kCopyPath = "/internal/v1/standby-copy";
+constexpr WorkerPool kCopyPool{1};  // CopySource is for one thread.
+constexpr std::uint64_t kMaxReplySize = 8 << 20;
+constexpr Duration kRequestTimeout = 1s;
+/// A replica reads a whole checkpoint before it answers, so the timeout grows after each failure.
+constexpr int kMaxTimeoutFactor = 16;
+constexpr Duration kMinRequestInterval = 10ms;  // A replica writes its log this often.
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kReopenInterval = 1s;
+constexpr Duration kAuditInterval = 250ms;
+
+/// Connects a Follower to the network, the clock and the operator.
+class StandbyProcess {
+ public:
+  StandbyProcess(const Deployment& deployment, const Genesis& genesis, std::unique_ptr<Disk> disk)
+      : deployment_{deployment}, genesis_{genesis}, disk_{std::move(disk)} {}
+
+  void add_routes(HttpRouter& router) {
+    add_status_routes(router, {"standby", "standby"}, metrics_, deployment_.get_directory());
+    const auto serve_progress = [this](const ReceivedRequest&) {
+      return HttpResponse{.body = format_standby_progress(get_progress())};
+    };
+    router.add_route("GET", kStandbyProgressPath,
+                     {.handler = serve_progress, .is_persistent = true});
+    router.tokens = list_node_tokens(deployment_);
+  }
+
+  /// After a promotion it releases the disk's lock, for which the promotion waits.
+  void follow_log(const std::stop_token& stop_token) {
+    for (Duration delay{}; sleep_unless_stopped(stop_token, delay);) {
+      const auto promotion = read_promotion(deployment_.get_directory() / kPromotionName);
+      const MonotonicTime start_time = read_clocks().monotonic;
+      Result<> result = promotion.map([](const auto&) {});
+      if (promotion && *promotion) {
+        follower_.reset();
+        disk_.reset();
+      } else if (promotion) {
+        result = copy_next_part();
+      }
+      delay = result ? start_time + kMinRequestInterval - read_clocks().monotonic : kRetryInterval;
+      delay = follower_ ? delay : kReopenInterval;
+      publish_progress(result, promotion.value_or(std::nullopt));
+    }
+  }
+
+  void follow_audit_record(admin::AuditStore& store, const std::stop_token& stop_token) {
+    do {
+      bool is_copied = false;
+      for (const NodeConfig& node : deployment_.nodes) {
+        if (node.id.role == Role::kAdmin && !stop_token.stop_requested()) {
+          is_copied = admin::copy_audit_files(deployment_, node, store).has_value() || is_copied;
+        }
+      }
+      audit_failure_gauge_.set(is_copied ? 0 : 1);
+    } while (sleep_unless_stopped(stop_token, kAuditInterval) && !get_progress().promotion);
+  }
+
+  [[nodiscard]] StandbyProgress get_progress() {
+    const std::scoped_lock lock{mutex_};
+    StandbyProgress progress = progress_;
+    progress.state = metrics_.get_state();
+    if (current_time_) {
+      progress.lag = read_clocks().monotonic - *current_time_;
+    }
+    return progress;
+  }
+
+  /// Another thread than the follower's calls it, so that a stalled disk or link shows.
+  void update_health() {
+    const StandbyProgress progress = get_progress();
+    lag_gauge_.set(progress.lag.value_or(read_clocks().monotonic - start_time_) / 1us);
+    if (progress.promotion) {
+      metrics_.set_state("promoted", false);
+    } else if (progress.check_lag(deployment_.standby.timeout)) {
+      metrics_.set_state("following", true);
+    } else {
+      metrics_.set_state(progress.error_message.empty() ? "behind" : "failing", false);
+    }
+  }
+
+ private:
+  Result<> copy_next_part() {
+    if (!disk_) {
+      return make_error("the promotion record was removed; restart the standby to follow again");
+    }
+    if (!follower_) {
+      auto follower = Follower::open(*disk_, deployment_.cluster, genesis_);
+      KESTREL_RETURN_IF_ERROR(follower);
+      follower_ = std::move(*follower);
+    }
+    const NodeConfig& node =
+        *deployment_.find_node(make_sequencer_node(tracker_.get_replica_index()));
+    const auto result = copy_from_replica(node);
+    if (!result) {
+      tracker_.on_failure();
+      return make_error("{}: {}", format_node_name(node.id), result.error().message);
+    }
+    return {};
+  }
+
+  Result<> copy_from_replica(const NodeConfig& node) {
+    const CopyRequest request = follower_->make_request(kMaxReplySize);
+    const MonotonicTime send_time = read_clocks().monotonic;
+    const auto body = send_copy_request(node, request);
+    KESTREL_RETURN_IF_ERROR(body);
+    Bytes payload = std::as_bytes(std::span{*body});
+    const auto header = consume_value<ReplyHeader>(payload);
+    if (!header) {
+      return make_error("the reply has only {} bytes", body->size());
+    }
+    // A promotion must start a generation above every one that the cluster has run.
+    if (header->generation >= next_recorded_generation_) {
+      KESTREL_RETURN_IF_ERROR(record_generation(deployment_, header->generation));
+      next_recorded_generation_ = header->generation + 1;
+    }
+    if (header->kind == ReplyKind::kOtherGenesis) {
+      return make_error(
+          "it runs generation {} with another genesis; start a standby in a new directory, with "
+          "the cluster's current files",
+          header->generation);
+    }
+    if (auto result = follower_->apply_reply(*header, payload); !result) {
+      follower_.reset();
+      return result;
+    }
+    received_bytes_.add(payload.size());
+    checkpoint_count_.add(header->kind == ReplyKind::kCheckpoint ? 1 : 0);
+    tracker_.on_reply(send_time, *header, payload.size(), follower_->get_synced_sequence());
+    return {};
+  }
+
+  Result<std::string> send_copy_request(const NodeConfig& node, const CopyRequest& request) {
+    Link& link = links_.at(node.id.replica_index);
+    if (!link.client) {
+      link.client.emplace(format_node_url(deployment_, node), list_node_tokens(deployment_).front(),
+                          link.timeout_factor * kRequestTimeout);
+    }
+    auto body = link.client->send_request(
+        {"POST", kCopyPath, std::string{reinterpret_cast<const char*>(&request), sizeof(request)},
+         "application/octet-stream"});
+    if (const int factor = body ? 1 : std::min(2 * link.timeout_factor, kMaxTimeoutFactor);
+        std::exchange(link.timeout_factor, factor) != factor) {
+      link.client.reset();
+    }
+    return body;
+  }
+
+  void publish_progress(const Result<>& result, std::optional<Promotion> promotion) {
+    const std::scoped_lock lock{mutex_};
+    if (!result && progress_.error_message.empty()) {
+      spdlog::warn("cannot follow: {}", result.error().message);
+    }
+    failure_count_.add(result ? 0 : 1);
+    progress_.error_message = result ? "" : result.error().message;
+    progress_.promotion = promotion;
+    if (follower_) {
+      progress_.synced_sequence = follower_->get_synced_sequence();
+      sequence_gauge_.set(to_underlying(progress_.synced_sequence));
+    }
+    current_time_ = tracker_.get_current_time();
+  }
+
+  struct Link {
+    std::optional<PersistentClient> client;
+    int timeout_factor = 1;
+  };
+
+  const Deployment& deployment_;
+  const Genesis& genesis_;
+  const MonotonicTime start_time_ = read_clocks().monotonic;
+  // Of the thread in follow_log.
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Follower> follower_;
+  SourceTracker tracker_;
+  std::array<Link, kReplicaCount> links_;
+  unsigned next_recorded_generation_ = 0;
+
+  std::mutex mutex_;  // Guards the next two members.
+  StandbyProgress progress_{.genesis_id = genesis_.id};
+  std::optional<MonotonicTime> current_time_;
+
+  Metrics metrics_;
+  Metric& sequence_gauge_ =
+      metrics_.add_gauge("standby_synced_sequence", "A promotion would keep the stream through it");
+  Metric& lag_gauge_ = metrics_.add_gauge(
+      "standby_lag_microseconds", "Age of the newest state of the cluster that the standby has");
+  Metric& audit_failure_gauge_ =
+      metrics_.add_gauge("standby_audit_failing", "1 while no admin node's record can be copied");
+  Metric& received_bytes_ =
+      metrics_.add_counter("standby_received_bytes_total", "Entries, events and checkpoints");
+  Metric& checkpoint_count_ = metrics_.add_counter(
+      "standby_received_checkpoints_total", "Times the source had trimmed the next log entry");
+  Metric& failure_count_ =
+      metrics_.add_counter("standby_failures_total", "Failed requests and disk operations");
+};
+
+}  // namespace
+
+Result<> add_standby_route(NodeRuntime& runtime) {
+  auto disk = open_posix_disk_reader(runtime.get_node_config().data_directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  const NodeContext& context = runtime.get_context();
+  const auto source = std::make_shared<CopySource>(**disk, context.genesis);
+  const auto serve_request = [&context, source, disk = std::shared_ptr{std::move(*disk)}](
+                                 const ReceivedRequest& request) {
+    if (request.body.size() != sizeof(CopyRequest)) {
+      return make_error_response(400, fmt::format("expected {} bytes", sizeof(CopyRequest)));
+    }
+    const auto reply =
+        source->serve_request(load_value<CopyRequest>(std::as_bytes(std::span{request.body})),
+                              {Sequence{context.metrics.get_value("stream_last_sequence")},
+                               assess_health(context.metrics, read_clocks().monotonic).is_healthy});
+    return reply
+               ? HttpResponse{.body = {reinterpret_cast<const char*>(reply->data()), reply->size()}}
+               : make_error_response(503, reply.error().message);
+  };
+  runtime.get_http_router().add_route("POST", kCopyPath,
+                                      {.handler = serve_request,
+                                       .pool = &kCopyPool,
+                                       .max_body_bytes = sizeof(CopyRequest),
+                                       .is_persistent = true});
+  return {};
+}
+
+Result<Deployment> load_standby_deployment(const fs::path& directory) {
+  auto deployment = load_layout(directory);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  if (!deployment->standby.is_configured()) {
+    return make_error("{} has no standby.address", deployment->config_path.string());
+  }
+  deployment->genesis_path = deployment->get_directory() / kGenesisName;
+  deployment->secrets_path = deployment->get_directory() / kSecretsName;
+  KESTREL_RETURN_IF_ERROR(read_secrets(*deployment));
+  return deployment;
+}
+
+Result<> run_standby(const fs::path& directory) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const auto deployment = load_standby_deployment(directory);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  const auto genesis = load_genesis(*deployment);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  if (fs::exists(deployment->get_directory() / kManifestName)) {
+    return make_error("{} is a backup; give the standby a directory of its own",
+                      directory.string());
+  }
+  const JsonLogging logging{"standby"};
+  const fs::path log_directory = deployment->get_directory() / kBackupSequencerName;
+  auto disk = open_posix_disk(log_directory, log_directory / "marker");
+  KESTREL_RETURN_IF_ERROR(disk);
+  KESTREL_RETURN_IF_ERROR(
+      replace_whole_file(deployment->get_directory() / kStandbyMarkName, "", kPublicFileMode));
+  const auto audit = admin::AuditStore::open(deployment->get_directory() / kBackupAuditName, "");
+  KESTREL_RETURN_IF_ERROR(audit);
+
+  StandbyProcess process{*deployment, *genesis, std::move(*disk)};
+  HttpServer server;
+  process.add_routes(server.get_router());
+  KESTREL_RETURN_IF_ERROR(server.start(deployment->standby.address, deployment->standby.port));
+  spdlog::info("started on {}:{}", deployment->standby.address, deployment->standby.port);
+  const std::jthread log_thread{std::bind_front(&StandbyProcess::follow_log, &process)};
+  const std::jthread audit_thread{
+      std::bind_front(&StandbyProcess::follow_audit_record, &process, std::ref(**audit))};
+  constexpr timespec kHealthInterval{.tv_nsec = Duration{20ms} / 1ns};
+  while (::sigtimedwait(&signals, nullptr, &kHealthInterval) < 0) {
+    process.update_health();
+  }
+  spdlog::info("stopping");
+  return {};
+}
+
+}  // namespace kestrel

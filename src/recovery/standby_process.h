@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/node_runtime.h"
+
+// A standby's directory has the layout of a backup, without a manifest. See docs/sites.md.
+
+namespace kestrel {
+
+inline constexpr const char* kPromotionName = "promoted";
+
+/// Lets a standby copy the data directory of the sequencer replica of `runtime`.
+[[nodiscard]] Result<> add_standby_route(NodeRuntime& runtime);
+
+/// Loads the config in `directory`, with the genesis and the secrets beside it, whatever paths the
+/// config gives for those. Fails if it names no standby.
+[[nodiscard]] Result<Deployment> load_standby_deployment(const std::filesystem::path& directory);
+
+/// Follows the cluster until SIGTERM or SIGINT. After a promotion, it only reports that.
+[[nodiscard]] Result<> run_standby(const std::filesystem::path& directory);
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_add_library(standby kestrel_sequencer)
