@@ -32,9 +32,9 @@ void Connection::on_idle_period(MonotonicTime idle_time) {
       idle_time >= flow_control_end_time_) {
     socket_empty_time_ = std::max(socket_empty_time_, idle_time);
   }
-  if (is_serving() && session_->get_tracker().is_current()) {
+  if (is_serving() && session_->get_accounts().is_current()) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
-    if (session_->get_tracker().get_event_count() == 0) {
+    if (session_->get_accounts().get_event_count() == 0) {
       backlog_deadline_ = recovery_deadline_;
     }
   }
@@ -165,8 +165,8 @@ void Connection::discard_session() {
 
 void Connection::on_poll() {
   has_pending_work_ = false;
-  if (const auto reason = session_ ? session_->get_stop_reason() : std::nullopt) {
-    close(get_stop_message(*reason));
+  if (const char* const reason = session_ ? session_->find_end_reason() : nullptr) {
+    close(reason);
   } else if (is_serving()) {
     serve_client(*get_engine());
   } else if (!is_closed() && context_.now.monotonic >= logon_deadline_) {
@@ -191,22 +191,22 @@ void Connection::on_adapter_pause() {
 
 /// Requests keep their order, so a cancel also ends the wait of those before it.
 bool Connection::must_hold_requests() const {
-  const OrderTracker& tracker = session_->get_tracker();
-  if (tracker.has_mass_cancel()) {
+  const AccountSet& accounts = session_->get_accounts();
+  if (accounts.has_mass_cancel()) {
     return true;
   }
-  if (!tracker.is_current()) {
+  if (!accounts.is_current()) {
     return context_.now.monotonic < recovery_deadline_ ||
-           (tracker.is_ready() && !input_.has_cancel());
+           (accounts.is_ready() && !input_.has_cancel());
   }
-  return tracker.get_event_count() > 0 && !input_.has_cancel() &&
+  return accounts.get_event_count() > 0 && !input_.has_cancel() &&
          (context_.now.monotonic < backlog_deadline_ || output_.size() >= kReportPauseSize);
 }
 
-/// Returns whether the tracker would be current if its reports could be sent.
+/// Returns whether the accounts would be current if their reports could be sent.
 bool Connection::is_recovery_blocked(const SessionEngine& engine) const {
-  const OrderTracker& tracker = session_->get_tracker();
-  return tracker.is_ready() && !tracker.is_current() && !engine.get_sender().is_ready();
+  const AccountSet& accounts = session_->get_accounts();
+  return accounts.is_ready() && !accounts.is_current() && !engine.get_sender().is_ready();
 }
 
 /// No request waits for a recovery that a slow reader blocks, and no cancel for queued reports.
@@ -237,22 +237,22 @@ void Connection::serve_client(SessionEngine& engine) {
     return start_draining();
   }
   has_pending_work_ = can_process_message(engine) || engine.has_pending_work() ||
-                      session_->get_tracker().has_mass_cancel() || must_unblock_recovery(engine) ||
+                      session_->get_accounts().has_mass_cancel() || must_unblock_recovery(engine) ||
                       (engine.get_sender().is_ready() && session_->has_pending_work());
 }
 
 void Connection::process_reports(SessionEngine& engine) {
-  const OrderTracker& tracker = session_->get_tracker();
+  const AccountSet& accounts = session_->get_accounts();
   engine.process_slice();
-  if (engine.get_sender().is_ready() || tracker.has_mass_cancel() ||
+  if (engine.get_sender().is_ready() || accounts.has_mass_cancel() ||
       must_unblock_recovery(engine)) {
     session_->process_slice();
   }
   // The client's own delay does not count toward kHoldTimeout.
-  if (tracker.is_current() || is_recovery_blocked(engine)) {
+  if (accounts.is_current() || is_recovery_blocked(engine)) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
-  if (!tracker.is_current() || tracker.get_event_count() == 0) {
+  if (!accounts.is_current() || accounts.get_event_count() == 0) {
     backlog_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
 }
@@ -284,9 +284,9 @@ void Connection::start_draining() {
 /// outcomes instead.
 void Connection::drain_cancels() {
   session_->on_connection_end();
-  const OrderTracker& tracker = session_->get_tracker();
-  if (session_->get_stop_reason() || tracker.has_cancel_on_disconnect()) {
-    if (!tracker.has_cancel_on_disconnect() && session_->has_pending_cancels()) {
+  const AccountSet& accounts = session_->get_accounts();
+  if (session_->is_stopped() || accounts.has_cancel_on_disconnect()) {
+    if (!accounts.has_cancel_on_disconnect() && session_->has_pending_cancels()) {
       spdlog::warn("login {} lost its account with pending cancels; its next logon repeats them",
                    session_->get_username());
     }
@@ -299,13 +299,13 @@ void Connection::drain_cancels() {
       return engine->get_state() == SessionEngine::State::kDraining && input_.may_have_reduction();
     };
     for (int count = 0;
-         count < get_max_message_count() && has_input() && !tracker.has_mass_cancel(); ++count) {
+         count < get_max_message_count() && has_input() && !accounts.has_mass_cancel(); ++count) {
       input_.process_message(*engine);
     }
-    if (tracker.has_mass_cancel()) {
+    if (accounts.has_mass_cancel()) {
       session_->process_slice();
     }
-    has_pending_work_ = has_input() || tracker.has_mass_cancel();
+    has_pending_work_ = has_input() || accounts.has_mass_cancel();
     if (has_pending_work_) {
       return;
     }

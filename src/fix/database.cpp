@@ -133,6 +133,8 @@ constexpr const char* kConvertVersion5Tables = R"(
   CREATE TABLE drop_copies (
     username PRIMARY KEY, firm, day_number, run_number, cursor, positions, last_event_time,
     resend_time) WITHOUT ROWID;
+  CREATE INDEX qualified_requests ON requests (client_order_id, username)
+    WHERE instr(username, ' ');
   CREATE TABLE suspended_symbols (username, symbol, PRIMARY KEY (username, symbol)) WITHOUT ROWID;
   CREATE TABLE executions (
     username, day_index, execution_id, order_key,

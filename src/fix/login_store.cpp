@@ -48,17 +48,67 @@ std::optional<Order> get_first_order(std::vector<Order> orders) {
 
 }  // namespace
 
-LoginStore::LoginStore(Database& database, std::string username, WallTime now)
-    : database_{database}, username_{std::move(username)} {
+StoredLogin StoredLogin::load_rows(Database& database, const std::string& username) {
+  StoredLogin login;
+  const auto read_row = [&](SQLite::Statement& row) {
+    std::string suffix;
+    AccountId account_id{};
+    OrderId order_id{};
+    read_columns(row, suffix, account_id, order_id);
+    if (suffix.empty()) {
+      login.unqualified_account_id = account_id;
+    } else {
+      login.qualifiers.insert(static_cast<AccountId>(std::stoul(suffix)));
+    }
+    if (order_id <= kRestartOrderId) {
+      login.next_order_id = std::max(login.next_order_id, order_id);
+    }
+  };
+  database.query_rows(
+      "SELECT substr(username, length(?1) + 1), account_id, next_order_id FROM logins "
+      "WHERE username >= ?1 AND username < ?1 || '!'",
+      read_row, username);
+  return login;
+}
+
+// The first account also takes the unqualified rows of an account that the login no longer has, so
+// that its recovery closes their orders.
+AccountScope StoredLogin::select_scope(std::span<const AccountId> account_ids,
+                                       std::size_t index) const {
+  const AccountId account_id = account_ids[index];
+  const bool is_unqualified = account_id == unqualified_account_id ||
+                              (index == 0 && !qualifiers.contains(account_id) &&
+                               std::ranges::count(account_ids, unqualified_account_id) == 0);
+  return {is_unqualified ? std::nullopt : std::optional{account_id},
+          account_ids.size() > 1 || !qualifiers.empty()};
+}
+
+std::vector<AccountId> find_request_qualifiers(Database& database, const std::string& username,
+                                               const std::string& client_order_id) {
+  std::vector<AccountId> qualifiers;
+  database.query_rows(
+      "SELECT CAST(substr(username, length(?1) + 2) AS INTEGER) FROM requests "
+      "INDEXED BY qualified_requests WHERE client_order_id = ?2 AND instr(username, ' ') "
+      "AND username > ?1 AND username < ?1 || '!'",
+      [&](SQLite::Statement& row) { read_columns(row, qualifiers.emplace_back()); }, username,
+      client_order_id);
+  return qualifiers;
+}
+
+LoginStore::LoginStore(Database& database, std::string username, WallTime now, AccountScope scope)
+    : database_{database},
+      username_{std::move(username)},
+      scope_{scope},
+      row_name_{scope.qualifier ? fmt::format("{} {}", username_, *scope.qualifier) : username_} {
   const auto read_login = [&](SQLite::Statement& row) {
     std::string cursor;
     visit_login_columns(state_,
-                        [&](auto&... fields) { read_columns(row, username_, cursor, fields...); });
+                        [&](auto&... fields) { read_columns(row, row_name_, cursor, fields...); });
     if (cursor.size() == sizeof(ouch::ExecutionCursor)) {
       std::memcpy(state_.execution_cursor.emplace().data(), cursor.data(), cursor.size());
     }
   };
-  database_.query_rows("SELECT * FROM logins WHERE username = ?", read_login, username_);
+  database_.query_rows("SELECT * FROM logins WHERE username = ?", read_login, row_name_);
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
   state_.last_serial_number =
       std::max<std::uint64_t>(state_.last_serial_number, now.time_since_epoch() / 1us);
@@ -74,13 +124,13 @@ void LoginStore::save_state() {
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
     database_.execute_statement(
-        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
+        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", row_name_,
         cursor_bytes, fields...);
   });
 }
 
 void LoginStore::push_deferred_request(const DeferredRequest& request) {
-  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", username_,
+  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", row_name_,
                               kRequestQueue, request.fields, request.arrival_time);
 }
 
@@ -93,7 +143,7 @@ std::optional<DeferredRequest> LoginStore::pop_deferred_request() {
         auto& [fields, arrival_time] = request.emplace();
         read_columns(row, fields, arrival_time);
       },
-      username_, kRequestQueue);
+      row_name_, kRequestQueue);
   return request;
 }
 
@@ -101,14 +151,14 @@ void LoginStore::set_symbol_suspended(const std::string& symbol, bool is_suspend
   database_.execute_statement(
       is_suspended ? "REPLACE INTO suspended_symbols VALUES (?, ?)"
                    : "DELETE FROM suspended_symbols WHERE username = ? AND symbol = ?",
-      username_, symbol);
+      row_name_, symbol);
 }
 
 std::vector<std::string> LoginStore::list_suspended_symbols() {
   std::vector<std::string> symbols;
   database_.query_rows(
       "SELECT symbol FROM suspended_symbols WHERE username = ?",
-      [&](SQLite::Statement& row) { read_columns(row, symbols.emplace_back()); }, username_);
+      [&](SQLite::Statement& row) { read_columns(row, symbols.emplace_back()); }, row_name_);
   return symbols;
 }
 
@@ -116,7 +166,7 @@ void LoginStore::delete_expired_rows() {
   may_have_expired_rows_ = false;
   const auto delete_rows = [&](const char* sql, std::int64_t bound) {
     database_.query_rows(
-        sql, [&](SQLite::Statement&) { may_have_expired_rows_ = true; }, username_, bound,
+        sql, [&](SQLite::Statement&) { may_have_expired_rows_ = true; }, row_name_, bound,
         kMaxDeletedRowCount);
   };
   delete_rows(
@@ -143,7 +193,7 @@ std::vector<Order> LoginStore::query_orders(const char* sql, const auto&... para
     visit_order_columns(orders.emplace_back(),
                         [&](auto&... fields) { read_columns(row, username, fields...); });
   };
-  database_.query_rows(sql, read_order, username_, parameters...);
+  database_.query_rows(sql, read_order, row_name_, parameters...);
   return orders;
 }
 
@@ -157,7 +207,7 @@ std::optional<StoredRequest> LoginStore::find_request(const std::string& client_
       [&](SQLite::Statement& row) {
         read_columns(row, day_index.emplace(), order_key, rejection.code, rejection.text);
       },
-      username_, client_order_id);
+      row_name_, client_order_id);
   if (!day_index) {
     return std::nullopt;
   }
@@ -194,7 +244,7 @@ bool LoginStore::has_pending_cancels() {
   database_.query_rows(
       "SELECT 1 FROM orders INDEXED BY pending_cancels WHERE username = ? AND open_quantity > 0 "
       "AND (cancel_client_order_id != '' OR is_mass_canceled OR new_order_id = order_id) LIMIT 1",
-      [&](SQLite::Statement&) { has_row = true; }, username_);
+      [&](SQLite::Statement&) { has_row = true; }, row_name_);
   return has_row;
 }
 
@@ -218,17 +268,17 @@ void LoginStore::save_order(const Order& order) {
     database_.execute_statement(
         "REPLACE INTO orders VALUES "
         "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
-        username_, fields...);
+        row_name_, fields...);
   });
 }
 
 void LoginStore::save_request(const std::string& client_order_id, std::uint64_t order_key) {
-  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, ?, 0, '')", username_,
+  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, ?, 0, '')", row_name_,
                               client_order_id, state_.day_index, order_key);
 }
 
 void LoginStore::save_execution(const std::string& execution_id, std::uint64_t order_key) {
-  database_.execute_statement("REPLACE INTO executions VALUES (?, ?, ?, ?)", username_,
+  database_.execute_statement("REPLACE INTO executions VALUES (?, ?, ?, ?)", row_name_,
                               state_.day_index, execution_id, order_key);
 }
 
@@ -243,7 +293,7 @@ std::optional<Order> LoginStore::find_executed_order(const std::string& executio
 void LoginStore::save_rejection(const std::string& client_order_id, const OrderRejection& rejection,
                                 bool is_of_earlier_day) {
   const int age = is_of_earlier_day ? 1 : 0;
-  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, 0, ?, ?)", username_,
+  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, 0, ?, ?)", row_name_,
                               client_order_id, state_.day_index - age, rejection.code,
                               rejection.text);
 }
@@ -270,9 +320,9 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderI
   if (is_new_day(trading_day, next_order_id, origin)) {
     if (state_.trading_day == 0) {  // The conversion has guessed this roll for some of the rows.
       database_.execute_statement(
-          "UPDATE orders SET day_index = 1 WHERE username = ? AND day_index = 0", username_);
+          "UPDATE orders SET day_index = 1 WHERE username = ? AND day_index = 0", row_name_);
       database_.execute_statement(
-          "UPDATE requests SET day_index = 1 WHERE username = ? AND day_index = 0", username_);
+          "UPDATE requests SET day_index = 1 WHERE username = ? AND day_index = 0", row_name_);
     }
     ++state_.day_index;
     state_.day_start_time = origin.start_time;
@@ -309,7 +359,7 @@ void LoginStore::assign_current_day(Order& order) {
     database_.execute_statement(
         "UPDATE requests SET day_index = ? WHERE username = ? AND order_key = ? "
         "AND client_order_id IN (?, ?, ?)",
-        state_.day_index + offset, username_, order.key, order.terms.client_order_id,
+        state_.day_index + offset, row_name_, order.key, order.terms.client_order_id,
         order.new_terms.client_order_id, order.cancel_client_order_id);
   }
   order.day_index = state_.day_index + offset;
@@ -334,12 +384,13 @@ void LoginStore::skip_used_order_ids(OrderId next_order_id) {
   }
 }
 
-void LoginStore::advance_order_id() {
-  state_.next_order_id = OrderId{to_underlying(state_.next_order_id) + 1};
+void LoginStore::use_order_id(OrderId order_id) {
+  state_.next_order_id = OrderId{to_underlying(order_id) + 1};
 }
 
 std::string LoginStore::allocate_identifier() {
-  return fmt::format("{}-{}", username_, ++state_.last_serial_number);
+  const std::string identifier = fmt::format("{}-{}", username_, ++state_.last_serial_number);
+  return scope_.qualifier ? fmt::format("{}a{}", identifier, *scope_.qualifier) : identifier;
 }
 
 }  // namespace kestrel::fix

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "fix/database.h"
@@ -49,11 +51,36 @@ struct DeferredRequest {
   WallTime arrival_time;
 };
 
-/// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
-/// method does a bounded amount of work.
+/// Selects one account's rows among those of a login.
+struct AccountScope {
+  /// The rows' `username` is then "USERNAME ID". It is absent for the first account that the login
+  /// has traded, which keeps the rows of earlier database versions.
+  std::optional<AccountId> qualifier;
+  bool has_other_accounts = false;
+};
+
+/// What a login has stored, including the rows of accounts that have been unbound.
+struct StoredLogin {
+  AccountId unqualified_account_id = kNoAccount;
+  std::set<AccountId> qualifiers;
+  OrderId next_order_id{1};  // Above every account's, except in a series that is due to restart.
+
+  [[nodiscard]] static StoredLogin load_rows(Database& database, const std::string& username);
+  /// `account_ids` are the login's current ones, by UserRefIdx.
+  [[nodiscard]] AccountScope select_scope(std::span<const AccountId> account_ids,
+                                          std::size_t index) const;
+};
+
+/// Returns the qualifiers of the login's stores that have a request with `client_order_id`.
+[[nodiscard]] std::vector<AccountId> find_request_qualifiers(Database& database,
+                                                             const std::string& username,
+                                                             const std::string& client_order_id);
+
+/// One login's rows for one account. Constructing it writes nothing; only one instance for them may
+/// write. Every method does a bounded amount of work.
 class LoginStore {
  public:
-  LoginStore(Database& database, std::string username, WallTime now);
+  LoginStore(Database& database, std::string username, WallTime now, AccountScope scope = {});
 
   void push_deferred_request(const DeferredRequest& request);
   /// Removes and returns the oldest one.
@@ -126,11 +153,13 @@ class LoginStore {
     return state_.unknown_order_day_index == state_.day_index;
   }
   [[nodiscard]] OrderId get_next_order_id() const { return state_.next_order_id; }
-  void advance_order_id();
+  /// `order_id` is at least get_next_order_id.
+  void use_order_id(OrderId order_id);
   /// Returns a value for ExecID or OrderID that no login has had before.
   [[nodiscard]] std::string allocate_identifier();
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
+  [[nodiscard]] const AccountScope& get_scope() const { return scope_; }
   // save_state stores changes to the following.
   [[nodiscard]] DayConfirmation& get_day_confirmation() { return state_.day_confirmation; }
   /// Of the login's newest gateway session, whether or not its recovery has ended.
@@ -178,6 +207,8 @@ class LoginStore {
 
   Database& database_;
   std::string username_;
+  AccountScope scope_;
+  std::string row_name_;  // The rows' `username`.
   State state_;
   State saved_state_;
   bool is_day_known_ = true;

@@ -97,7 +97,9 @@ class OrderTracker final : public ClientListener {
     events_.emplace_back(report);
   }
   void on_account_ready(std::uint8_t account_index, RecoveryOutcome outcome) override;
-  void on_connection_closed(std::size_t gateway_index, std::string_view cause) override;
+  void on_connection_closed(std::size_t /*gateway_index*/, std::string_view /*cause*/) override {
+    is_ready_ = false;
+  }
 
  private:
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };

@@ -65,12 +65,6 @@ bool is_possible_execution(const Order& order, const OrderTerms& terms,
 
 }  // namespace
 
-void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_view cause) {
-  if (std::exchange(is_ready_, false)) {
-    spdlog::warn("login {} lost gateway index {}: {}", store_.get_username(), gateway_index, cause);
-  }
-}
-
 void OrderTracker::start_recovery(const soup::Grant& grant) {
   recovery_ = Recovery{{.is_first = !std::exchange(has_session_, true)}};
   // This session's fence may precede the gateway's cancel for the previous connection, and so
@@ -428,13 +422,16 @@ void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavaila
 /// Stores an open order that this adapter did not enter, so that the client can cancel it.
 void OrderTracker::import_order(const RestatedOrder& restated, Reconciliation& reconciliation) {
   const ouch::EnterOrder& entry = restated.entry;
-  Order order =
-      store_.create_order(entry, make_terms(entry, fmt::format("OUCH-{}", entry.order_id)));
+  const AccountScope& scope = store_.get_scope();
+  const std::string client_order_id =
+      scope.qualifier ? fmt::format("OUCH-{}-{}", *scope.qualifier, entry.order_id)
+                      : fmt::format("OUCH-{}", entry.order_id);
+  Order order = store_.create_order(entry, make_terms(entry, client_order_id));
   order.executed_quantity = restated.executed_quantity;
   order.set_open_quantity(restated.open_quantity);
   order.imported_reference = restated.reference;
-  if (entry.order_id < reconciliation.first_unused_order_id) {
-    order.fix_order_id = store_.allocate_identifier();  // An earlier order may have had the number.
+  if (entry.order_id < reconciliation.first_unused_order_id || scope.has_other_accounts) {
+    order.fix_order_id = store_.allocate_identifier();  // Another order may have had the number.
   }
   std::tie(order.reported_quantity, order.reported_notional) =
       reconciliation.unknown_executions[entry.order_id];

@@ -7,8 +7,6 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr const char* kNoOrderId = "NONE";
-
 OrderStatus get_reported_status(const Order& order) {
   if (order.is_open() && (order.has_pending_cancel() || order.is_mass_canceled)) {
     return OrderStatus::kPendingCancel;
@@ -194,6 +192,7 @@ Message make_mass_cancel_report(const Message& request, const std::string& order
   using enum Tag;
   const std::string& type = request.at(kMassCancelRequestType);
   Message report = select_echoed_fields(request);
+  report.erase(kAccount);  // The client's dictionary does not have it in this message.
   report.insert({{kMsgType, message_type::kOrderMassCancelReport},
                  {kOrderId, order_id},
                  {kMassCancelResponse, type}});

@@ -10,6 +10,8 @@
 
 namespace kestrel::fix {
 
+inline constexpr const char* kNoOrderId = "NONE";
+
 /// Values of ExecType (150).
 enum class ExecType : char {
   kNew = '0',

@@ -67,35 +67,79 @@ tl::expected<void, CancelRejection> check_amendment(const Message& request,
 
 }  // namespace
 
-void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
+void RequestHandler::start_request(const Message& request, WallTime arrival_time) {
   arrival_time_ = arrival_time;
   request_day_ = day_confirmer_.find_request_day(request, arrival_time);
-  if (client_.is_account_ready(0)) {
-    store_.skip_used_order_ids(client_.get_next_order_id(0));
+  accounts_.skip_used_order_ids();
+  auto original = request.contains(Tag::kOrigClOrdId)
+                      ? accounts_.find_request(request.at(Tag::kOrigClOrdId))
+                      : std::nullopt;
+  original_order_ = original ? std::move(original->order) : std::nullopt;
+  account_ = original_order_ ? original->account
+                             : accounts_.find_account(get_field(request, Tag::kAccount));
+  if (account_ == nullptr) {
+    account_ = &accounts_.get_first_account();
   }
+}
+
+tl::expected<void, OrderRejection> RequestHandler::check_selection(const Message& request) const {
+  if (accounts_.get_size() > 1 && !request.contains(Tag::kAccount)) {
+    return tl::unexpected{OrderRejection{
+        OrderRejectCode::kUnknownAccount,
+        fmt::format("Account (1) is required: the login has {} accounts", accounts_.get_size())}};
+  }
+  if (accounts_.get_size() > 1 && request.at(Tag::kAccount) != format_enum(account_->get_id())) {
+    return tl::unexpected{OrderRejection{
+        OrderRejectCode::kUnknownAccount,
+        fmt::format("Account (1) '{}' is no account id that the login had at the Logon",
+                    request.at(Tag::kAccount))}};
+  }
+  return {};
+}
+
+tl::expected<void, OrderRejection> RequestHandler::check_account(
+    const Message& request, const AccountSession& account) const {
+  const std::string account_id = format_enum(account.get_id());
+  if (accounts_.get_size() > 1 && get_field(request, Tag::kAccount, account_id) != account_id) {
+    return tl::unexpected{OrderRejection{OrderRejectCode::kUnknownAccount,
+                                         fmt::format("the order has Account (1) {}", account_id)}};
+  }
+  return {};
+}
+
+/// The only account of a login also has the username as its name.
+ExpectedValues RequestHandler::get_expected_values(const Message& request) const {
+  const std::string account_id = format_enum(account_->get_id());
+  return {get_field(request, Tag::kAccount) == account_id ? account_id : context_.username,
+          context_.adapter.currency};
+}
+
+void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
+  start_request(request, arrival_time);
   const std::string& type = request.at(Tag::kMsgType);
-  const std::optional<StoredRequest> earlier = store_.find_request(request.at(Tag::kClOrdId));
+  const auto earlier = accounts_.find_request(request.at(Tag::kClOrdId));
   const std::optional<Order> order = earlier ? earlier->order : std::nullopt;
   const bool is_repeated = earlier && get_field(request, Tag::kPossResend) == "Y";
   const bool is_rejected_order =
       earlier && earlier->rejection && type == message_type::kNewOrderSingle;
   const bool is_duplicate = is_repeated || (earlier && earlier->is_in_scope);
-  if (!tracker_.has_reconciled() && (is_duplicate || type == message_type::kOrderStatusRequest)) {
-    tracker_.send_answer(make_unavailable_reject(request));  // The stored day may have ended.
+  if (!accounts_.has_reconciled() && (is_duplicate || type == message_type::kOrderStatusRequest)) {
+    send_answer(make_unavailable_reject(request));  // The stored day may have ended.
   } else if (type == message_type::kOrderStatusRequest) {
     // The client may be asking about a lost order of today that reuses the ClOrdID.
     const bool is_other_order =
         earlier && !earlier->is_in_scope && (!order || !has_symbol_and_side(request, *order));
-    answer_status_request(request, earlier && !is_other_order ? *earlier : StoredRequest{});
+    answer_status_request(
+        request, earlier && !is_other_order ? *earlier : AccountSet::OwnedRequest{{}, account_});
   } else if (is_repeated && is_rejected_order &&
              earlier->rejection->code == OrderRejectCode::kDuplicateOrder) {
     // An Order Status of Rejected would deny the original order, which may be live.
-    tracker_.send_answer(make_order_reject(request, *earlier->rejection));
+    send_answer(make_order_reject(request, *earlier->rejection));
   } else if (is_repeated &&
              (is_rejected_order || (order && type != message_type::kOrderMassCancelRequest))) {
     answer_status_request(request, *earlier);
   } else if (is_duplicate) {
-    answer_duplicate(request, order);
+    answer_duplicate(request, *earlier);
   } else if (type == message_type::kNewOrderSingle) {
     enter_order(request);
   } else if (type == message_type::kOrderMassCancelRequest) {
@@ -106,8 +150,9 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
 }
 
 void RequestHandler::process_deferred_requests() {
-  while (may_have_deferred_requests_ && tracker_.has_reconciled() && !tracker_.has_mass_cancel()) {
-    std::optional<DeferredRequest> request = store_.pop_deferred_request();
+  while (may_have_deferred_requests_ && accounts_.has_reconciled() &&
+         !accounts_.has_mass_cancel()) {
+    std::optional<DeferredRequest> request = accounts_.pop_deferred_request();
     may_have_deferred_requests_ = request.has_value();
     if (request) {
       request->fields.erase(Tag::kMsgSeqNum);  // A reset may have followed it.
@@ -117,43 +162,48 @@ void RequestHandler::process_deferred_requests() {
 }
 
 void RequestHandler::answer_status_request(const Message& request,
-                                           const StoredRequest& stored_request) {
-  const std::optional<Order>& order = stored_request.order;
-  if (order && order->is_open() && !tracker_.is_current()) {
-    tracker_.send_answer(make_unavailable_reject(request));
+                                           const AccountSet::OwnedRequest& earlier) {
+  const std::optional<Order>& order = earlier.order;
+  account_ = earlier.account;
+  if (order && order->is_open() && !accounts_.is_current()) {
+    send_answer(make_unavailable_reject(request));
     return;
   }
   Message report;
-  if (order && has_order_id(request, *order)) {
-    report = make_execution_report(*order, ExecType::kOrderStatus);
-  } else {
-    report = make_order_reject(request, stored_request.rejection.value_or(OrderRejection{
+  if (!order || !has_order_id(request, *order)) {
+    report = make_order_reject(request, earlier.rejection.value_or(OrderRejection{
                                             OrderRejectCode::kUnknownOrder,
                                             "no order has this ClOrdID (11) and OrderID (37)"}));
-    report[Tag::kExecType] = format_enum(ExecType::kOrderStatus);
+  } else if (const auto result = check_account(request, *account_);
+             !result && request.at(Tag::kMsgType) == message_type::kOrderStatusRequest) {
+    report = make_order_reject(request, result.error());
+  } else {
+    report = make_execution_report(*order, ExecType::kOrderStatus);
   }
-  if (order && !stored_request.is_in_scope) {
+  report[Tag::kExecType] = format_enum(ExecType::kOrderStatus);
+  if (order && !earlier.is_in_scope) {
     report.emplace(Tag::kText, "previous_day: the ClOrdID has not been used on this trading day");
   }
   copy_fields(request, {Tag::kOrdStatusReqId}, report);
-  tracker_.send_answer(std::move(report));
+  send_answer(std::move(report));
 }
 
-void RequestHandler::answer_duplicate(const Message& request, const std::optional<Order>& order) {
+void RequestHandler::answer_duplicate(const Message& request,
+                                      const AccountSet::OwnedRequest& earlier) {
   const std::string& type = request.at(Tag::kMsgType);
   if (type == message_type::kNewOrderSingle) {
+    const std::optional<Order>& order = earlier.order;
+    account_ = earlier.account;
     const OrderRejection rejection{OrderRejectCode::kDuplicateOrder, kDuplicateText};
     Message report =
         order ? make_order_reject(*order, rejection) : make_order_reject(request, rejection);
     report[Tag::kClOrdId] = request.at(Tag::kClOrdId);
-    tracker_.send_answer(std::move(report));
+    send_answer(std::move(report));
   } else if (type == message_type::kOrderMassCancelRequest) {
-    tracker_.send_answer(
-        make_mass_cancel_reject(request, {MassCancelRejectCode::kOther, kDuplicateText}));
+    send_answer(make_mass_cancel_reject(request, {MassCancelRejectCode::kOther, kDuplicateText}));
   } else {
-    tracker_.send_answer(make_cancel_reject(request, select_echoed_fields(request),
-                                            find_original_order(request),
-                                            {CancelRejectCode::kDuplicateClOrdId, kDuplicateText}));
+    send_answer(make_cancel_reject(request, select_echoed_fields(request), original_order_,
+                                   {CancelRejectCode::kDuplicateClOrdId, kDuplicateText}));
   }
 }
 
@@ -161,14 +211,14 @@ tl::expected<void, OrderRejection> RequestHandler::check_availability() const {
   if (is_connection_closed_) {
     return tl::unexpected{OrderRejection{OrderRejectCode::kOther, kConnectionClosedText}};
   }
-  if (!tracker_.is_current()) {
+  if (!accounts_.is_current()) {
     return tl::unexpected{convert_reject_reason(RejectReason::kUnavailable)};
   }
   return {};
 }
 
 bool RequestHandler::may_be_duplicate(const Message& request) const {
-  return (store_.has_unknown_orders() || !tracker_.has_reconciled()) && is_resend(request);
+  return (get_store().has_unknown_orders() || !accounts_.has_reconciled()) && is_resend(request);
 }
 
 tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const Message& request) {
@@ -176,11 +226,12 @@ tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const
     return tl::unexpected{OrderRejection{OrderRejectCode::kStaleOrder, kStaleText}};
   }
   if (client_.get_output_size() >= kMaxGatewayOutputSize ||
-      tracker_.get_event_count() >= kMaxEventCount) {
+      accounts_.get_event_count() >= kMaxEventCount) {
     return tl::unexpected{convert_reject_reason(RejectReason::kOverloaded)};
   }
-  return parse_order(request, expected_values_).map([&](ouch::EnterOrder entry) {
-    entry.order_id = store_.get_next_order_id();
+  return parse_order(request, get_expected_values(request)).map([&](ouch::EnterOrder entry) {
+    entry.order_id = accounts_.get_next_order_id(*account_);
+    entry.account_index = account_->get_index();
     return entry;
   });
 }
@@ -197,12 +248,9 @@ OrderTerms RequestHandler::make_request_terms(const Message& request,
   return terms;
 }
 
-std::optional<Order> RequestHandler::find_original_order(const Message& request) {
-  return store_.find_request(request.at(Tag::kOrigClOrdId)).value_or(StoredRequest{}).order;
-}
-
 tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_new_order(
     const Message& request) {
+  KESTREL_RETURN_IF_ERROR(check_selection(request));
   if (may_be_duplicate(request)) {  // Even if it seems stale: the day's start time is only a bound.
     return tl::unexpected{OrderRejection{OrderRejectCode::kDuplicateOrder, kPossibleDuplicate}};
   }
@@ -214,31 +262,35 @@ void RequestHandler::enter_order(const Message& request) {
       [&](const ouch::EnterOrder& entry) { return submit_order(request, entry); });
   if (!result) {
     // A possible duplicate may be live today, and its times may be truncated to whole seconds.
-    const WallTime start_time = tracker_.get_observed_day_start_time();
+    const WallTime start_time = account_->get_tracker().get_observed_day_start_time();
     const bool is_of_earlier_day = result.error().code == OrderRejectCode::kStaleOrder ||
                                    is_resend_from_before(request, now_ + 1s, start_time);
-    store_.save_rejection(request.at(Tag::kClOrdId), result.error(), is_of_earlier_day);
-    tracker_.send_answer(make_order_reject(request, result.error()));
+    get_store().save_rejection(request.at(Tag::kClOrdId), result.error(), is_of_earlier_day);
+    send_answer(make_order_reject(request, result.error()));
   }
 }
 
 tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& request,
                                                                 ouch::EnterOrder entry) {
   KESTREL_RETURN_IF_ERROR(check_availability());
-  const Order order = store_.create_order(entry, make_request_terms(request, entry));
+  const Order order = get_store().create_order(entry, make_request_terms(request, entry));
   entry.client_order_id = get_ouch_client_order_id(order);
   entry.expected_day = request_day_.value();  // A close or an open may be in transit.
-  client_.label_request({.order_id = entry.order_id, .text = order.terms.client_order_id});
+  client_.label_request({false, entry.account_index, entry.order_id, order.terms.client_order_id});
   KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
-  store_.advance_order_id();
-  store_.save_order(order);
-  store_.save_request(order.terms.client_order_id, order.key);
+  get_store().use_order_id(entry.order_id);
+  get_store().save_order(order);
+  get_store().save_request(order.terms.client_order_id, order.key);
   return {};
 }
 
 void RequestHandler::amend_order(const Message& request) {
-  std::optional<Order> order = find_original_order(request);
-  AmendResult result = check_amendment(request, order);
+  std::optional<Order>& order = original_order_;
+  AmendResult result = check_amendment(request, order).and_then([&] {
+    return check_account(request, *account_).map_error([](const OrderRejection& rejection) {
+      return CancelRejection{CancelRejectCode::kOther, rejection.text};
+    });
+  });
   const bool is_cancel = request.at(Tag::kMsgType) == message_type::kOrderCancelRequest;
   if (result && !is_cancel) {
     result = replace_order(request, *order);
@@ -251,14 +303,13 @@ void RequestHandler::amend_order(const Message& request) {
   }
   if (!result) {
     if (!is_cancel && order && order->is_open() && request_day_) {
-      store_.save_request(request.at(Tag::kClOrdId), order->key);
+      get_store().save_request(request.at(Tag::kClOrdId), order->key);
     }
-    tracker_.send_answer(
-        make_cancel_reject(request, select_echoed_fields(request), order, result.error()));
+    send_answer(make_cancel_reject(request, select_echoed_fields(request), order, result.error()));
     return;
   }
-  store_.save_request(request.at(Tag::kClOrdId), order->key);
-  tracker_.update_order(*order);
+  get_store().save_request(request.at(Tag::kClOrdId), order->key);
+  account_->get_tracker().update_order(*order);
 }
 
 RequestHandler::AmendResult RequestHandler::replace_order(const Message& request, Order& order) {
@@ -288,7 +339,7 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
     return make_rejection(CancelRejectCode::kOther, availability.error().text);
   }
   if (!is_reduction) {
-    client_.label_request({.order_id = entry->order_id, .text = terms.client_order_id});
+    client_.label_request({false, entry->account_index, entry->order_id, terms.client_order_id});
   }
   if (is_reduction) {
     terms.order_id = order.terms.order_id;  // See Order::has_pending_reduction.
@@ -299,11 +350,12 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
                                         .price = entry->price,
                                         .time_in_force = entry->time_in_force,
                                         .client_order_id = get_ouch_client_order_id(order),
+                                        .account_index = entry->account_index,
                                         .post_only = entry->post_only,
                                         .minimum_quantity = entry->minimum_quantity});
              result || result.error() == SubmitError::kUnknownOrder) {
     // If the order has closed, the queued report of that will reject the replace.
-    store_.advance_order_id();
+    get_store().use_order_id(entry->order_id);
   } else {
     return make_rejection(CancelRejectCode::kOther, convert_submit_error(result.error()).text);
   }
@@ -312,24 +364,30 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
 }
 
 void RequestHandler::start_mass_cancel(const Message& request) {
-  if (const auto result = check_mass_cancel(request, expected_values_); !result) {
-    tracker_.send_answer(make_mass_cancel_reject(request, result.error()));
+  if (const auto result = check_selection(request); !result) {
+    send_answer(
+        make_mass_cancel_reject(request, {MassCancelRejectCode::kOther, result.error().text}));
+    return;
+  }
+  if (const auto result = check_mass_cancel(request, get_expected_values(request)); !result) {
+    send_answer(make_mass_cancel_reject(request, result.error()));
     return;
   }
   // Only a recovery shows whether it is a duplicate, and no client would see a reject and retry.
-  if (is_connection_closed_ && !tracker_.has_reconciled() && is_resend(request)) {
-    store_.push_deferred_request({request, arrival_time_});
+  if (is_connection_closed_ && !accounts_.has_reconciled() && is_resend(request)) {
+    get_store().push_deferred_request({request, arrival_time_});
     return;
   }
   if (!request_day_ || may_be_duplicate(request)) {  // It would cancel later orders.
-    tracker_.send_answer(make_mass_cancel_reject(
+    send_answer(make_mass_cancel_reject(
         request, {MassCancelRejectCode::kOther,
                   may_be_duplicate(request) ? kPossibleDuplicate : kStaleText}));
     return;
   }
-  store_.save_request(request.at(Tag::kClOrdId), 0);
-  store_.get_mass_cancel() = {make_mass_cancel_report(request, store_.allocate_identifier())};
-  submit_mass_cancel(store_.get_mass_cancel().report);
+  get_store().save_request(request.at(Tag::kClOrdId), 0);
+  get_store().get_mass_cancel() = {
+      make_mass_cancel_report(request, get_store().allocate_identifier())};
+  submit_mass_cancel(get_store().get_mass_cancel().report);
 }
 
 /// Clears the book at once, whatever its size. It may be lost or refused: the tracker's single
@@ -338,10 +396,12 @@ void RequestHandler::submit_mass_cancel(const Message& filter) {
   const Symbol symbol = pad_text<Symbol>(get_field(filter, Tag::kSymbol)).value();
   const auto submit_request = [&](std::optional<Side> side) {
     // During a recovery, the library uses no id and cancels each order as it is restated.
-    const auto order_id = client_.cancel_orders(
-        {.order_id = store_.get_next_order_id(), .symbol = symbol, .side_filter = side});
+    const auto order_id = client_.cancel_orders({.order_id = accounts_.get_next_order_id(*account_),
+                                                 .symbol = symbol,
+                                                 .account_index = account_->get_index(),
+                                                 .side_filter = side});
     if (order_id.value_or(OrderId{}) != OrderId{}) {
-      store_.advance_order_id();
+      get_store().use_order_id(*order_id);
     }
   };
   if (!filter.contains(Tag::kSide)) {

@@ -2,9 +2,8 @@
 
 #include <string>
 
-#include "client/client_session.h"
+#include "fix/account_set.h"
 #include "fix/day_confirmer.h"
-#include "fix/order_tracker.h"
 
 namespace kestrel::fix {
 
@@ -13,15 +12,12 @@ namespace kestrel::fix {
 /// ClOrdID.
 class RequestHandler {
  public:
-  /// `now` refers to the caller's current time. `currency` is that of all prices.
-  RequestHandler(LoginStore& store, OrderTracker& tracker, const DayConfirmer& day_confirmer,
-                 ClientSession& client, const WallTime& now, const std::string& currency)
-      : store_{store},
-        tracker_{tracker},
+  RequestHandler(SessionContext& context, AccountSet& accounts, const DayConfirmer& day_confirmer)
+      : context_{context},
+        accounts_{accounts},
         day_confirmer_{day_confirmer},
-        client_{client},
-        now_{now},
-        expected_values_{store.get_username(), currency} {}
+        client_{context.client},
+        now_{context.adapter.now.wall} {}
 
   /// `request` satisfies the contract of SessionListener::on_fix_request.
   void on_request(const Message& request, WallTime arrival_time);
@@ -34,8 +30,10 @@ class RequestHandler {
  private:
   using AmendResult = tl::expected<void, CancelRejection>;
 
-  void answer_status_request(const Message& request, const StoredRequest& stored_request);
-  void answer_duplicate(const Message& request, const std::optional<Order>& order);
+  /// Sets the members that describe the request in progress.
+  void start_request(const Message& request, WallTime arrival_time);
+  void answer_status_request(const Message& request, const AccountSet::OwnedRequest& earlier);
+  void answer_duplicate(const Message& request, const AccountSet::OwnedRequest& earlier);
   void enter_order(const Message& request);
   tl::expected<void, OrderRejection> submit_order(const Message& request, ouch::EnterOrder entry);
   /// Handles a cancel or a replace.
@@ -53,15 +51,23 @@ class RequestHandler {
       const Message& request);
   [[nodiscard]] OrderTerms make_request_terms(const Message& request,
                                               const ouch::EnterOrder& entry) const;
-  [[nodiscard]] std::optional<Order> find_original_order(const Message& request);
+  /// Fails unless a NewOrderSingle or mass cancel selects an account.
+  [[nodiscard]] tl::expected<void, OrderRejection> check_selection(const Message& request) const;
+  /// Fails if `request`, which refers to an order of `account`, names another account.
+  [[nodiscard]] tl::expected<void, OrderRejection> check_account(
+      const Message& request, const AccountSession& account) const;
+  [[nodiscard]] ExpectedValues get_expected_values(const Message& request) const;
+  [[nodiscard]] LoginStore& get_store() const { return account_->get_store(); }
+  void send_answer(Message answer) { account_->get_tracker().send_answer(std::move(answer)); }
 
-  LoginStore& store_;
-  OrderTracker& tracker_;
+  SessionContext& context_;
+  AccountSet& accounts_;
   const DayConfirmer& day_confirmer_;
   ClientSession& client_;
   const WallTime& now_;
-  ExpectedValues expected_values_;
   // Of the request in progress.
+  AccountSession* account_ = nullptr;  // Of its original order, or else the named or the first one.
+  std::optional<Order> original_order_;
   WallTime arrival_time_;
   std::optional<std::uint32_t> request_day_;  // Absent if it is stale.
   bool is_connection_closed_ = false;

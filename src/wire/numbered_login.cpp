@@ -42,8 +42,10 @@ std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request) 
 }
 
 std::string encode_grant(const Grant& grant) {
-  return fmt::format("{}{},{},{}", kGrantPrefix, grant.account_index, to_underlying(grant.epoch),
-                     to_underlying(grant.prior_epoch));
+  const std::string suffix =
+      grant.account_id == kNoAccount ? "" : fmt::format(",{}", to_underlying(grant.account_id));
+  return fmt::format("{}{},{},{}{}", kGrantPrefix, grant.account_index, to_underlying(grant.epoch),
+                     to_underlying(grant.prior_epoch), suffix);
 }
 
 std::optional<Grant> decode_grant(std::string_view text) {
@@ -58,7 +60,10 @@ std::optional<Grant> decode_grant(std::string_view text) {
       !consume_field(text, prior_epoch)) {
     return std::nullopt;
   }
-  return Grant{account_index, Epoch{epoch}, Epoch{prior_epoch}};
+  std::uint32_t account_id = 0;
+  const bool has_account_id = consume_field(text, account_id);
+  return Grant{account_index, Epoch{epoch}, Epoch{prior_epoch},
+               has_account_id ? AccountId{account_id} : kNoAccount};
 }
 
 }  // namespace kestrel::soup

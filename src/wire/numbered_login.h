@@ -33,6 +33,7 @@ struct Grant {
   std::uint8_t account_index = 0;
   Epoch epoch{};
   Epoch prior_epoch{};  // Before the first of the consecutive logins with this client token.
+  AccountId account_id = kNoAccount;
 
   bool operator==(const Grant&) const = default;
 };
@@ -41,7 +42,7 @@ inline constexpr std::string_view kGrantPrefix = "grant=";
 /// The text of a debug packet before the End of Session of a login that was disabled.
 inline constexpr std::string_view kLoginDisabledText = "login_disabled";
 
-/// Returns the text of the debug packet: `grant=INDEX,EPOCH,PRIOR_EPOCH`, in decimal.
+/// Returns the text of the debug packet: `grant=INDEX,EPOCH,PRIOR_EPOCH[,ACCOUNT_ID]`, in decimal.
 [[nodiscard]] std::string encode_grant(const Grant& grant);
 /// Returns std::nullopt if `text` is not a well-formed grant. Ignores any further fields.
 [[nodiscard]] std::optional<Grant> decode_grant(std::string_view text);

@@ -357,12 +357,12 @@ def test_size_reduction_ignores_the_executions_of_the_logins_other_account(fix_a
 
     cluster = fix_adapter.cluster
     cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1 2")["password"]
-    assert open_session(cluster, 2).enter_order(10) == 1  # The UserRefNum of "a".
-    open_session(cluster, 3).execute_order(3, side="S")
     connection = log_on(fix_adapter, login="DESK")
     for client_order_id in ["a", "first", "last"]:
-        connection.enter_order(client_order_id)
+        connection.enter_order(client_order_id, Account=1)
     connection.log_out()
+    assert open_session(cluster, 2).enter_order(10, price=101_0000) == 1  # The UserRefNum of "a".
+    open_session(cluster, 3).execute_order(3, side="S")
     stop_second_engine(cluster)
     connection = log_on(fix_adapter, connection.next_number, login="DESK")
     connection.send_message(make_cancel("c", "first"))  # It takes effect after the fence.

@@ -222,7 +222,7 @@ def test_session_ends_when_only_its_account_of_the_login_moves(fix_adapter):
     cluster = fix_adapter.cluster
     cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1 2")["password"]
     connection = log_on(fix_adapter, login="DESK")
-    connection.enter_order("a")
+    connection.enter_order("a", Account=1)
     open_session(cluster, 1, gateway_index=1)
     assert "another login" in connection.expect_message(MsgType=5)["Text"]
 

@@ -19,13 +19,19 @@ std::uint32_t get_target_day_number(const GroundTruth& truth) {
   return 1;
 }
 
-Quantity FixChecker::add_order() {
+Quantity FixChecker::add_order(AccountId account_id) {
   const std::uint32_t day_number = get_target_day_number(truth_);
-  orders_.push_back({day_number, day_number == confirmed_day_number_});
+  orders_.push_back({day_number, day_number == confirmed_day_number_, account_id});
   return orders_.size();
 }
 
+void FixChecker::add_amendment(const std::string& client_order_id, Quantity quantity) {
+  amended_quantities_.emplace(client_order_id, quantity);
+  unanswered_amendments_.insert(client_order_id);
+}
+
 void FixChecker::on_reset() {
+  unanswered_amendments_.clear();
   first_required_quantity_ = orders_.size() + 1;
   truth_.environment.coverage["fix_resets_with_acknowledged_reports"] += acknowledged_count_ > 0;
 }
@@ -59,7 +65,10 @@ void FixChecker::on_report(const fix::Message& report) {
   const std::string headline = get_field(report, Tag::kHeadline);
   has_lost_history_ |= headline == "history_unavailable";
   environment.checks.require(headline.empty() || has_lost_history_, Check::kFixDelivery,
-                             "account {} got the News {}", account_id_, headline);
+                             "{} got the News {}", username_, headline);
+  check_account(report);
+  unanswered_amendments_.erase(
+      get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)));
   const std::string execution_id = get_field(report, Tag::kExecId, "0");
   if (execution_id == "0") {
     return on_order_answer(report);
@@ -85,6 +94,41 @@ void FixChecker::on_report(const fix::Message& report) {
   on_order_answer(report);
 }
 
+void FixChecker::check_account(const fix::Message& report) {
+  const std::string client_order_id = get_field(report, Tag::kClOrdId);
+  const auto amendment = amended_quantities_.find(client_order_id);
+  const bool is_amended = amendment != amended_quantities_.end();
+  const int quantity =
+      is_amended ? static_cast<int>(amendment->second) : fix::get_number(report, Tag::kClOrdId);
+  if (quantity < 1 || !report.contains(Tag::kOrdStatus)) {
+    return;
+  }
+  Environment& environment = truth_.environment;
+  const AccountId account_id = get_order(quantity).account_id;
+  const bool is_account_refused = get_field(report, Tag::kOrdRejReason) == "15";
+  environment.coverage["fix_refused_accounts"] += is_account_refused;
+  environment.checks.require(!is_account_refused || account_id == kNoAccount, Check::kFixDelivery,
+                             "order {} of {} was refused its account", quantity, username_);
+  if (report.at(Tag::kOrderId) == "NONE") {
+    return;
+  }
+  const std::string text = get_field(report, Tag::kAccount);
+  environment.checks.require(
+      text == fmt::to_string(account_id) || (text.empty() && account_ids_.size() == 1),
+      Check::kFixDelivery, "order {} of account {} has a report with the Account '{}'", quantity,
+      account_id, text);
+  const std::string type = get_field(report, Tag::kExecType);
+  environment.coverage["fix_replaces"] += type == "5";
+  environment.coverage["fix_trades_of_later_accounts"] +=
+      type == "F" && account_id != account_ids_.front();
+  if (type == "4" && get_field(report, Tag::kText) == "user" && !client_order_id.starts_with('C')) {
+    ++environment.coverage["fix_mass_canceled_orders"];
+    environment.checks.require(mass_canceled_ids_.contains(account_id), Check::kFixDelivery,
+                               "order {} of account {} was canceled without a request", quantity,
+                               account_id);
+  }
+}
+
 void FixChecker::on_order_answer(const fix::Message& report) {
   const int quantity = fix::get_number(report, Tag::kClOrdId);
   if (quantity < 1) {
@@ -108,7 +152,7 @@ void FixChecker::on_order_answer(const fix::Message& report) {
     environment.checks.require(
         !is_original || !order.is_day_confirmed || order.day_number < get_target_day_number(truth_),
         Check::kFixDay, "order {} of account {} is stale on its confirmed day {}", quantity,
-        account_id_, order.day_number);
+        order.account_id, order.day_number);
   }
   if (pending_acknowledgment_ &&
       std::cmp_greater_equal(quantity, pending_acknowledgment_->first_later_quantity)) {
@@ -125,21 +169,29 @@ std::optional<Quantity> FixChecker::find_unanswered_order() const {
 void FixChecker::check_days() const {
   const Checks& checks = truth_.environment.checks;
   std::set<Quantity> quantities;
-  for (const auto& [order_id, order] : truth_.accounts.at(account_id_).orders) {
-    const Quantity quantity = order.accepted_quantity;
-    checks.require(quantities.insert(quantity).second, Check::kFixDay,
-                   "order {} of account {} entered twice", quantity, account_id_);
-    checks.require(order.day_number <= get_order(quantity).day_number, Check::kFixDay,
-                   "order {} of account {} was sent for day {}, and entered on day {}", quantity,
-                   account_id_, get_order(quantity).day_number, order.day_number);
+  for (const AccountId account_id : account_ids_) {
+    for (const auto& [order_id, order] : truth_.accounts.at(account_id).orders) {
+      const Quantity quantity = order.accepted_quantity;
+      checks.require(quantities.insert(quantity).second, Check::kFixDay,
+                     "order {} of account {} entered twice", quantity, account_id);
+      checks.require(get_order(quantity).account_id == account_id, Check::kFixDelivery,
+                     "order {} was sent for account {}, and entered in account {}", quantity,
+                     get_order(quantity).account_id, account_id);
+      checks.require(order.day_number <= get_order(quantity).day_number, Check::kFixDay,
+                     "order {} of account {} was sent for day {}, and entered on day {}", quantity,
+                     account_id, get_order(quantity).day_number, order.day_number);
+    }
   }
 }
 
 Result<> FixChecker::check_converged() const {
   for (Quantity quantity = first_required_quantity_; quantity <= orders_.size(); ++quantity) {
     if (!get_order(quantity).is_answered) {
-      return make_error("order {} of account {} has no answer", quantity, account_id_);
+      return make_error("order {} of {} has no answer", quantity, username_);
     }
+  }
+  if (!unanswered_amendments_.empty()) {
+    return make_error("request {} of {} has no answer", *unanswered_amendments_.begin(), username_);
   }
   for (const std::string& execution_id : read_execution_ids_) {
     if (!report_indexes_.contains(execution_id)) {
@@ -147,12 +199,14 @@ Result<> FixChecker::check_converged() const {
     }
   }
   decltype(trades_) expected_trades;
-  for (const TrueExecution& execution : truth_.accounts.at(account_id_).executions) {
-    expected_trades.emplace(to_underlying(execution.match_number), execution.quantity);
+  for (const AccountId account_id : account_ids_) {
+    for (const TrueExecution& execution : truth_.accounts.at(account_id).executions) {
+      expected_trades.emplace(to_underlying(execution.match_number), execution.quantity);
+    }
   }
   if (has_lost_history_ ? !std::ranges::includes(expected_trades, trades_)
                         : expected_trades != trades_) {
-    return make_error("account {} has {} executions, but {} Trade reports", account_id_,
+    return make_error("{} has {} executions, but {} Trade reports", username_,
                       expected_trades.size(), trades_.size());
   }
   return {};

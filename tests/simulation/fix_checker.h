@@ -11,15 +11,22 @@
 
 namespace kestrel::simulation {
 
-/// Checks what one FIX client sends and receives against the ground truth of its account. It reads
+/// Checks what one FIX client sends and receives against the ground truth of its accounts. It reads
 /// none of the adapter's state. An order's quantity is also its ClOrdID, and so identifies it in
 /// the engines' logs.
 class FixChecker {
  public:
-  FixChecker(GroundTruth& truth, AccountId account_id) : truth_{truth}, account_id_{account_id} {}
+  FixChecker(GroundTruth& truth, const Login& login)
+      : truth_{truth},
+        username_{trim_text(login.credential.username)},
+        account_ids_{login.account_ids} {}
 
-  /// Returns the quantity of a new order, which the caller sends now.
-  [[nodiscard]] Quantity add_order();
+  /// Returns the quantity of a new order, which the caller sends now. `account_id` is kNoAccount
+  /// if the order selects none.
+  [[nodiscard]] Quantity add_order(AccountId account_id);
+  /// The client sends a cancel or replace with `client_order_id` for the order with `quantity`.
+  void add_amendment(const std::string& client_order_id, Quantity quantity);
+  void add_mass_cancel(AccountId account_id) { mass_canceled_ids_.insert(account_id); }
   /// A reset may have discarded the unanswered orders.
   void on_reset();
   void on_connect();
@@ -38,7 +45,8 @@ class FixChecker {
   [[nodiscard]] bool is_accepted(Quantity quantity) const {
     return get_order(quantity).is_accepted;
   }
-  /// Requires that each order has entered at most once, and on no later day than its own.
+  /// Requires that each order has entered at most once, in its account, and on no later day than
+  /// its own.
   void check_days() const;
   /// Fails while the client lacks a report.
   [[nodiscard]] Result<> check_converged() const;
@@ -47,6 +55,7 @@ class FixChecker {
   struct SentOrder {
     std::uint32_t day_number = 0;   // Open or next to open at its first sending.
     bool is_day_confirmed = false;  // Its connection already had an accepted order of that day.
+    AccountId account_id{};
     bool is_answered = false;
     bool is_accepted = false;
   };
@@ -60,10 +69,16 @@ class FixChecker {
   [[nodiscard]] const SentOrder& get_order(Quantity quantity) const {
     return orders_.at(quantity - 1);
   }
+  /// Requires that `report` concerns the account that the client has selected.
+  void check_account(const fix::Message& report);
   void on_order_answer(const fix::Message& report);
 
   GroundTruth& truth_;
-  AccountId account_id_;
+  std::string username_;
+  std::vector<AccountId> account_ids_;
+  std::map<std::string, Quantity> amended_quantities_;  // By the ClOrdID of a cancel or replace.
+  std::set<std::string> unanswered_amendments_;
+  std::set<AccountId> mass_canceled_ids_;
   std::vector<SentOrder> orders_;
   Quantity first_required_quantity_ = 1;
   Quantity first_quantity_of_connection_ = 1;

@@ -38,13 +38,14 @@ FixInitiator::FixInitiator(GroundTruth& truth, TcpListener& adapter, const Login
       environment_{truth.environment},
       adapter_{adapter},
       username_{trim_text(login.credential.username)},
+      account_ids_{login.account_ids},
       behavior_{.reset_probability = environment_.random.draw_value({0.0, 0.3, 1.0}),
                 .heartbeat_seconds = environment_.random.draw_value({1, 30}),
                 .uses_next_expected_number = environment_.random.draw_chance(0.25),
                 .sends_before_logon_answer = environment_.random.draw_chance(0.3),
                 .answers_ahead_of_gap = environment_.random.draw_chance(0.3),
                 .awaits_logout_answer = environment_.random.draw_chance(0.7)},
-      checker_{truth, login.account_ids.front()},
+      checker_{truth, login},
       poller_{environment_, kIdlePollInterval, [this] { run_step(); }} {}
 
 bool FixInitiator::can_send_requests() const {
@@ -61,15 +62,41 @@ void FixInitiator::send_request() {
     Message resend = order->second;
     resend[Tag::kPossResend] = "Y";
     send_message(resend);
+  } else if (random.draw_chance(0.1)) {
+    send_mass_cancel();
   } else {
-    const Message& original = random.draw_element(orders_).second;
-    send_message({{Tag::kMsgType, kOrderCancelRequest},
-                  {Tag::kClOrdId, fmt::format("C{}", ++cancel_count_)},
-                  {Tag::kOrigClOrdId, original.at(Tag::kClOrdId)},
-                  {Tag::kSymbol, original.at(Tag::kSymbol)},
-                  {Tag::kSide, original.at(Tag::kSide)},
-                  {Tag::kTransactTime, format_time()}});
+    send_amendment();
   }
+}
+
+void FixInitiator::send_amendment() {
+  Random& random = environment_.random;
+  const bool is_cancel = random.draw_chance(0.7);
+  const auto& [quantity, original] = random.draw_element(orders_);
+  Message request = original;
+  request[Tag::kMsgType] = is_cancel ? kOrderCancelRequest : kOrderCancelReplaceRequest;
+  request[Tag::kClOrdId] = fmt::format("{}{}", is_cancel ? 'C' : 'R', ++cancel_count_);
+  request[Tag::kOrigClOrdId] = original.at(Tag::kClOrdId);
+  request[Tag::kTransactTime] = format_time();
+  if (is_cancel) {
+    request.erase(Tag::kOrdType);
+    request.erase(Tag::kPrice);
+  }
+  if (random.draw_chance(0.5)) {
+    request.erase(Tag::kAccount);
+  }
+  checker_.add_amendment(request.at(Tag::kClOrdId), quantity);
+  send_message(request);
+}
+
+/// Always of the last account, so that the checker notices a cancel in any other.
+void FixInitiator::send_mass_cancel() {
+  checker_.add_mass_cancel(account_ids_.back());
+  send_message({{Tag::kMsgType, kOrderMassCancelRequest},
+                {Tag::kClOrdId, fmt::format("M{}", ++cancel_count_)},
+                {Tag::kAccount, fix::format_enum(account_ids_.back())},
+                {Tag::kMassCancelRequestType, "7"},
+                {Tag::kTransactTime, format_time()}});
 }
 
 std::optional<Quantity> FixInitiator::send_order() {
@@ -77,7 +104,9 @@ std::optional<Quantity> FixInitiator::send_order() {
     return std::nullopt;
   }
   Random& random = environment_.random;
-  const Quantity quantity = checker_.add_order();
+  const AccountId account_id =
+      random.draw_chance(0.05) ? kNoAccount : random.draw_element(account_ids_);
+  const Quantity quantity = checker_.add_order(account_id);
   const Price price{kMidPrice + kTickSize * random.draw_between(0, 2)};
   orders_[quantity] = {
       {Tag::kMsgType, kNewOrderSingle},
@@ -88,6 +117,10 @@ std::optional<Quantity> FixInitiator::send_order() {
       {Tag::kOrdType, "2"},
       {Tag::kPrice, format_price(price)},
       {Tag::kTransactTime, format_time()}};
+  // A missing Account selects a login's only account, and none of several.
+  if ((account_id == kNoAccount) == (account_ids_.size() == 1) || random.draw_chance(0.5)) {
+    orders_[quantity].emplace(Tag::kAccount, fix::format_enum(account_id));
+  }
   send_message(orders_[quantity]);
   return quantity;
 }

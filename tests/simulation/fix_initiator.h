@@ -51,6 +51,9 @@ class FixInitiator {
     bool awaits_logout_answer;
   };
 
+  /// Sends a cancel, or a replace that changes nothing.
+  void send_amendment();
+  void send_mass_cancel();
   void run_step();
   void connect();
   void send_logon();
@@ -72,6 +75,7 @@ class FixInitiator {
   Environment& environment_;
   TcpListener& adapter_;
   std::string username_;
+  std::vector<AccountId> account_ids_;
   Behavior behavior_;
   FixChecker checker_;
   State state_ = State::kDisconnected;
@@ -91,7 +95,7 @@ class FixInitiator {
   std::map<int, fix::Message> gap_queue_;    // An empty message has been processed.
   std::vector<fix::Message> sent_messages_;  // Indexed by MsgSeqNum - 1.
   std::map<Quantity, fix::Message> orders_;  // Those sent since the last step of the clock.
-  int cancel_count_ = 0;
+  int cancel_count_ = 0;                     // Includes replaces and mass cancels.
   Poller poller_;
 };
 

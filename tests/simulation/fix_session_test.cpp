@@ -50,10 +50,11 @@ Message make_cancel(const std::string& client_order_id, const std::string& origi
 /// Reads only within receive_message, which also runs the simulation.
 class ScriptedClient {
  public:
-  ScriptedClient(Environment& environment, TcpListener& adapter, std::string username)
+  ScriptedClient(Environment& environment, TcpListener& adapter, const Login& login)
       : environment_{environment},
         adapter_{adapter},
-        username_{std::move(username)},
+        username_{trim_text(login.credential.username)},
+        account_id_{login.account_ids.front()},
         poller_{environment, 1s, [this] { write_output(); }} {}
 
   void connect() {
@@ -94,6 +95,7 @@ class ScriptedClient {
         fix::format_timestamp(kWallOrigin + environment_.scheduler.get_time() + clock_offset);
     if (message.contains(Tag::kClOrdId) && message.at(Tag::kMsgType) != "H") {
       message.emplace(Tag::kTransactTime, time);
+      message.emplace(Tag::kAccount, fmt::to_string(account_id_));
     }
     output_ += fix::encode_message(
         merge_fields(std::move(message), {{Tag::kMsgSeqNum, std::to_string(next_number_++)},
@@ -169,6 +171,7 @@ class ScriptedClient {
   Environment& environment_;
   TcpListener& adapter_;
   std::string username_;
+  AccountId account_id_;
   Poller poller_;
   TcpConnectionPointer connection_;
   fix::MessageFramer framer_;
@@ -262,8 +265,10 @@ class FixSessionTest : public testing::Test {
   Environment environment_{find_ordinary_seed(), /*is_large=*/false, std::nullopt};
   SimulatedCluster cluster_{environment_};
   FixAdapterHost adapter_{environment_, cluster_.listeners};
-  ScriptedClient client_{environment_, adapter_.get_listener(), "U0"};
-  ScriptedClient seller_{environment_, adapter_.get_listener(), "U1"};
+  ScriptedClient client_{environment_, adapter_.get_listener(),
+                         environment_.scenario.genesis.logins[0]};
+  ScriptedClient seller_{environment_, adapter_.get_listener(),
+                         environment_.scenario.genesis.logins[1]};
 };
 
 TEST_F(FixSessionTest, SendsOneTestRequestAtATimeAndOnlyForUnacknowledgedReports) {

@@ -28,7 +28,9 @@ class FixSimulation {
     for (std::size_t index = 0; index < cluster_.primary_clients.size(); ++index) {
       const Login& login = environment.scenario.genesis.logins[index];
       cluster_.primary_clients[index].log_out();
-      cluster_.admin.submit_transfer(EventType::kDeposit, login.account_ids.front(), kDeposit);
+      for (const AccountId account_id : login.account_ids) {
+        cluster_.admin.submit_transfer(EventType::kDeposit, account_id, kDeposit);
+      }
       initiators_.emplace_back(cluster_.truth, adapter_.get_listener(), login);
     }
   }

@@ -9,7 +9,10 @@ namespace {
 /// Every "fault_" counter is required as well.
 constexpr const char* kRequiredCounters[] = {
     "fix_day_rolls",
+    "fix_mass_canceled_orders",
     "fix_possible_resends",
+    "fix_refused_accounts",
+    "fix_replaces",
     "fix_repeated_reports",
     "fix_reports_recovered_by_resend",
     "fix_reports_recovered_by_reset",
@@ -18,6 +21,7 @@ constexpr const char* kRequiredCounters[] = {
     "fix_resets_with_acknowledged_reports",
     "fix_stale_orders",
     "fix_trades",
+    "fix_trades_of_later_accounts",
 };
 
 TEST(FixSimulationTest, FixedSeedsPassAndReachEveryRecoveryPath) {

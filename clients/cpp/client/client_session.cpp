@@ -34,8 +34,12 @@ ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport&
                  gateway_index_, config.gateway_count);
   KESTREL_ASSERT(config.account_count >= 1 && config.account_count <= kMaxAccountsPerLogin,
                  "account_count {}", config.account_count);
-  accounts_.reserve(config.account_count);
-  for (std::size_t index = 0; index < config.account_count; ++index) {
+  add_accounts(config.account_count);
+}
+
+void ClientSession::add_accounts(std::size_t account_count) {
+  accounts_.reserve(account_count);
+  for (std::size_t index = accounts_.size(); index < account_count; ++index) {
     accounts_.emplace_back(index, order_pool_, writer_, listener_);
   }
 }
@@ -223,8 +227,12 @@ void ClientSession::on_debug(Bytes payload, MonotonicTime now) {
   }
   const std::optional<soup::Grant> grant = soup::decode_grant(text);
   if (!grant) {
-    on_protocol_error("a grant packet is malformed", now);
-  } else if (grant->account_index < login_grants_.size()) {
+    return on_protocol_error("a grant packet is malformed", now);
+  }
+  if (config_.uses_all_accounts && session_login_number_ == 0) {
+    login_grants_.resize(std::max<std::size_t>(login_grants_.size(), grant->account_index + 1));
+  }
+  if (grant->account_index < login_grants_.size()) {
     login_grants_[grant->account_index] = grant;
   }
 }
@@ -262,6 +270,7 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
 }
 
 bool ClientSession::apply_grants() {
+  add_accounts(login_grants_.size());
   session_login_number_ = login_number_;
   if (is_takeover_pending_) {
     moved_indexes_.clear();

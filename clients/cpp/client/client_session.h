@@ -39,6 +39,8 @@ struct ClientSessionConfig {
   /// Enter and Replace are also refused while output waits for longer; see OutputDelayMonitor.
   Duration max_output_delay = 250ms;
   bool reports_trading_status = false;  // See ClientListener::on_trading_status.
+  /// Raises account_count to the accounts of the first accepted login.
+  bool uses_all_accounts = false;
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The
@@ -117,6 +119,7 @@ class ClientSession {
     return accounts_.at(account_index).is_ready();
   }
   [[nodiscard]] bool are_all_accounts_ready() const;
+  [[nodiscard]] std::size_t get_account_count() const { return accounts_.size(); }
   /// Returns whether a new session would cancel no order and leave no request in doubt.
   [[nodiscard]] bool can_move_without_loss() const;
   /// Returns whether an accepted Cancel, Modify or Mass Cancel has yet to take effect.
@@ -147,7 +150,8 @@ class ClientSession {
       std::uint8_t account_index) const {
     return accounts_.at(account_index).get_execution_cursor();
   }
-  /// Call before the first on_poll to receive the executions after a stored `cursor`.
+  /// Call before the first on_poll, or in the first ClientTap::on_session_start, to receive the
+  /// executions after a stored `cursor`.
   void set_execution_cursor(std::uint8_t account_index, const ouch::ExecutionCursor& cursor) {
     accounts_.at(account_index).set_execution_cursor(cursor);
   }
@@ -161,6 +165,7 @@ class ClientSession {
  private:
   enum class State : std::uint8_t { kDisconnected, kLoggingIn, kLoggedIn };
 
+  void add_accounts(std::size_t account_count);
   [[nodiscard]] SubmitResult<> check_submit(std::uint8_t account_index) const;
   [[nodiscard]] SubmitResult<OrderId> submit_order(const auto& request);
   auto submit_request(const auto& request, auto... arguments);

@@ -41,7 +41,9 @@ const FIX::DataDictionary& get_dictionary() {
   // Its const methods fill caches, so threads cannot share it.
   static thread_local const auto dictionary = [] {
     std::istringstream stream{kDictionaryText};
-    return FIX::DataDictionary{stream};
+    FIX::DataDictionary result{stream};
+    result.addMsgField(message_type::kOrderMassCancelRequest, FIX::FIELD::Account);
+    return result;
   }();
   return dictionary;
 }

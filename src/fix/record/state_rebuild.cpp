@@ -17,12 +17,15 @@ std::optional<std::uint64_t> parse_order_key(const std::string& ouch_client_orde
   return make_ouch_client_order_id(key) == text ? std::optional{key} : std::nullopt;
 }
 
-/// The rows of one login. They are those that its adapter would have had after the same events,
-/// except for the execution cursor: see OrderTracker::start_reconciliation.
-class RebuiltLogin {
+/// The rows of one login's account. They are those that its adapter would have had after the same
+/// events, except for the execution cursor: see OrderTracker::start_reconciliation.
+class RebuiltAccount {
  public:
-  RebuiltLogin(Database& database, const std::string& username, WallTime now)
-      : store_{database, username, now}, session_{database, username} {}
+  RebuiltAccount(Database& database, const std::string& username, WallTime now,
+                 AccountId account_id, bool is_first)
+      : store_{database, username, now, {is_first ? std::nullopt : std::optional{account_id}}},
+        session_{database, username},
+        account_id_{account_id} {}
 
   void apply_translation(std::uint32_t day_number, const RecordedEvent& event, Order order,
                          Message report) {
@@ -69,16 +72,18 @@ class RebuiltLogin {
   }
 
   void queue_report(Message report) {
+    report[Tag::kAccount] = format_enum(account_id_);
     session_.push_report(std::move(report));
     ++report_count_;
   }
 
   LoginStore store_;
-  SessionStore session_;
+  SessionStore session_;  // It only appends to the login's queue.
+  AccountId account_id_;
   std::size_t report_count_ = 0;
 };
 
-using RebuiltLogins = std::map<std::string, RebuiltLogin>;
+using RebuiltLogins = std::map<std::string, std::map<AccountId, RebuiltAccount>>;
 
 Result<> rebuild_day(Database& database, RecordClient& client, std::uint32_t day_number,
                      WallTime now, RebuiltLogins& logins) {
@@ -100,7 +105,9 @@ Result<> rebuild_day(Database& database, RecordClient& client, std::uint32_t day
       auto& [report, order, username] = *translation;
       if (const auto key = parse_order_key(order.ouch_client_order_id)) {
         order.key = *key;
-        logins.try_emplace(username, database, username, now)
+        auto& accounts = logins[username];
+        const bool is_first = accounts.empty();
+        accounts.try_emplace(event.account_id, database, username, now, event.account_id, is_first)
             .first->second.apply_translation(day_number, event, order, report);
       }
     }
@@ -134,9 +141,11 @@ Result<RebuildSummary> rebuild_state(Database& database, RecordClient& client,
     KESTREL_RETURN_IF_ERROR(rebuild_day(database, client, day, now, logins));
   }
   RebuildSummary summary{logins.size()};
-  for (auto& [username, login] : logins) {
-    login.finish_rebuild(access->day_number, now);
-    summary.report_count += login.get_report_count();
+  for (auto& [username, accounts] : logins) {
+    for (auto& [account_id, account] : accounts) {
+      account.finish_rebuild(access->day_number, now);
+      summary.report_count += account.get_report_count();
+    }
   }
   return database.commit().map([&] { return summary; });
 }

@@ -148,8 +148,8 @@ void Ownership::on_login_reply(const ConditionalLoginReply& reply) {
   Claim& claim = claims_[account_id] = candidate.claim;
   claim.ordinal = reply.ordinal;
   apply_reply(account, claim, reply.acquire);
-  candidate.client.on_login_decided(
-      soup::Grant{account.get_client().account_index, reply.acquire.epoch, reply.prior_epoch});
+  candidate.client.on_login_decided(soup::Grant{
+      account.get_client().account_index, reply.acquire.epoch, reply.prior_epoch, account_id});
 }
 
 // The other login's end marker may have declared the held orders dead. If this login's client has

@@ -257,7 +257,8 @@ class History:
         is_grant = text.startswith(GRANT_PREFIX)
         self.check_rule("requests_are_well_formed", text[0] != "+" or is_grant, event=event)
         if is_grant:
-            account_index, epoch, prior_epoch = map(int, text.removeprefix(GRANT_PREFIX).split(","))
+            fields = text.removeprefix(GRANT_PREFIX).split(",")
+            account_index, epoch, prior_epoch = map(int, fields[:3])
             self._sessions[event["session"]][account_index][1].grant = Grant(epoch, prior_epoch)
         elif text[0] == "A":
             login.accept_index = min(login.accept_index, index)

@@ -501,7 +501,7 @@ TEST_F(OrderTrackerTest, OpenOriginalProvesThatItsReplaceDidNotExecute) {
 }
 
 TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayIsOfTheNewDay) {
-  store_.advance_order_id();
+  store_.use_order_id(store_.get_next_order_id());
   tracker_.on_system_event({.code = ouch::EventCode::kStartOfDay});
   tracker_.on_accepted({.order_id = OrderId{1}});
   execute_order(1, 10, false);

@@ -34,6 +34,9 @@ TEST(NumberedLoginTest, GrantIsDecimalAndMayHaveFurtherFields) {
   EXPECT_EQ(encode_grant(grant), "grant=255,18446744073709551615,10");
   EXPECT_EQ(decode_grant(encode_grant(grant)), grant);
   EXPECT_EQ(decode_grant(encode_grant(grant) + ",x"), grant);
+  const Grant named_grant{1, Epoch{3}, Epoch{2}, AccountId{7}};
+  EXPECT_EQ(encode_grant(named_grant), "grant=1,3,2,7");
+  EXPECT_EQ(decode_grant("grant=1,3,2,7,x"), named_grant);
 }
 
 TEST(NumberedLoginTest, MalformedGrantIsRefused) {

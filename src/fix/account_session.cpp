@@ -1,0 +1,159 @@
+#include "fix/account_session.h"
+
+#include "wire/order_rename.h"
+
+namespace kestrel::fix {
+namespace {
+
+constexpr Duration kEpochQueryInterval = 100ms;
+
+}  // namespace
+
+AccountSession::AccountSession(SessionContext& context, std::uint8_t index, AccountScope scope)
+    : context_{context},
+      client_{context.client},
+      index_{index},
+      id_{client_.get_grant(index).value().account_id},
+      store_{context.adapter.database, context.username, context.adapter.now.wall, scope},
+      tracker_{store_, context.adapter.now.wall, *this} {
+  if (const auto& cursor = store_.get_execution_cursor()) {
+    client_.set_execution_cursor(index_, *cursor);
+  } else {
+    client_.request_day_executions(index_);
+  }
+}
+
+void AccountSession::on_session_start() {
+  recovery_executed_quantities_.clear();
+  tracker_.start_recovery(client_.get_grant(index_).value());
+}
+
+void AccountSession::on_session_resume() {
+  for (const OrderId order_id : client_.get_orders(index_).list_unanswered_ids()) {
+    if (const std::optional<Order> order = store_.find_open_order(order_id)) {
+      const OrderTerms& terms = order_id == order->terms.order_id ? order->terms : order->new_terms;
+      client_.label_request({false, index_, order_id, terms.client_order_id});
+      label_cancel(*order, order_id);
+    }
+  }
+}
+
+void AccountSession::observe_report(const ouch::AccountQueryResponse& report) {
+  is_day_requested_ = false;
+  recovery_executed_quantities_.clear();
+  tracker_.on_query_answer(report, context_.gateway_read_time);
+}
+
+void AccountSession::observe_report(const ouch::Accepted& report) {
+  if (report.is_restated) {
+    tracker_.on_restated_order(report);
+    changed_order_ids_.push_back(report.order_id);
+    recovery_executed_quantities_[report.order_id] += report.executed_quantity;
+  } else {
+    is_epoch_query_due_ = true;
+  }
+}
+
+void AccountSession::observe_report(const ouch::Executed& report) {
+  if (report.is_restated) {
+    return;
+  }
+  if (!tracker_.is_ready()) {
+    recovery_executed_quantities_[report.order_id] += report.quantity;
+  }
+  changed_order_ids_.push_back(report.order_id);
+}
+
+void AccountSession::on_poll() {
+  const MonotonicTime now = context_.adapter.now.monotonic;
+  tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
+  if (tracker_.is_awaiting_day() && !is_day_requested_) {
+    is_day_requested_ = client_.query_balance(index_).has_value();
+  }
+  // After a close, the answer would make the next start of day overtake the last reports.
+  if (is_epoch_query_due_ && !is_market_closed_ && now >= epoch_query_time_ &&
+      client_.query_balance(index_)) {
+    is_epoch_query_due_ = false;
+    epoch_query_time_ = now + kEpochQueryInterval;
+  }
+}
+
+MonotonicTime AccountSession::get_poll_deadline() const {
+  if (!tracker_.is_current()) {
+    return context_.adapter.now.monotonic;
+  }
+  return is_epoch_query_due_ && !is_market_closed_ ? epoch_query_time_ : MonotonicTime::max();
+}
+
+void AccountSession::label_cancel(const Order& order, OrderId order_id) {
+  if (order.has_pending_cancel()) {
+    client_.label_request({true, index_, order_id, order.cancel_client_order_id});
+  } else if (order.has_pending_reduction() && !order.is_mass_canceled) {
+    client_.label_request({true, index_, order_id, order.new_terms.client_order_id});
+  }
+}
+
+Quantity AccountSession::get_executed_quantity(const ClientOrder& order) const {
+  const auto entry = recovery_executed_quantities_.find(order.terms.order_id);
+  return std::max(order.executed_quantity,
+                  entry == recovery_executed_quantities_.end() ? 0 : entry->second);
+}
+
+/// The library's orders are those of the book.
+const ClientOrder* AccountSession::find_live_order(const Order& order,
+                                                   const OrderTerms& terms) const {
+  const ClientOrder* const live_order = client_.get_orders(index_).find_order(terms.order_id);
+  return live_order != nullptr &&
+                 order.matches_entry(terms, live_order->terms, live_order->order_reference)
+             ? live_order
+             : nullptr;
+}
+
+void AccountSession::send_rename(const Order& order) {
+  const ClientOrder* const live_order = find_live_order(order, order.terms);
+  if (live_order != nullptr && tracker_.is_ready() && !order.is_mass_canceled) {
+    label_cancel(order, order.terms.order_id);
+    std::ignore = client_.send_untracked(
+        ouch::ModifyOrder{order.terms.order_id, live_order->terms.side, kRenameQuantity, index_});
+  }
+}
+
+/// The library keeps a cancel pending across failovers.
+void AccountSession::send_cancel(const Order& order, Quantity open_quantity) {
+  for (const OrderTerms* terms : {&order.terms, &order.new_terms}) {
+    const ClientOrder* const live_order = find_live_order(order, *terms);
+    if (live_order == nullptr) {
+      continue;
+    }
+    if (order.has_pending_reduction()) {  // The stored order may lack executions.
+      open_quantity = std::min(
+          open_quantity,
+          subtract_saturating(order.new_terms.quantity, get_executed_quantity(*live_order)));
+    }
+    if (open_quantity < std::min(live_order->cancel_quantity, live_order->open_quantity)) {
+      label_cancel(order, terms->order_id);
+      // It refuses only if the session has stopped.
+      std::ignore = client_.cancel_order({terms->order_id, open_quantity, index_});
+    }
+  }
+}
+
+/// For a login with several accounts, whatever concerns an order or a trade names its account. A
+/// refusal without an order only echoes the request.
+void AccountSession::send_report(const Message& report) {
+  KESTREL_ASSERT(context_.engine, "login {} has a report without a FIX session", context_.username);
+  if (client_.get_account_count() == 1) {
+    return context_.engine->send_report(report);
+  }
+  Message named_report = report;
+  const std::string& type = report.at(Tag::kMsgType);
+  if (type == message_type::kNews) {
+    named_report[Tag::kText] += fmt::format(" (account {})", id_);
+  } else if (report.contains(Tag::kOrdStatus) &&
+             (report.at(Tag::kOrderId) != kNoOrderId || report.contains(Tag::kExecRefId))) {
+    named_report[Tag::kAccount] = format_enum(id_);
+  }
+  context_.engine->send_report(named_report);
+}
+
+}  // namespace kestrel::fix

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "client/client_session.h"
+#include "fix/order_tracker.h"
+#include "fix/session_engine.h"
+
+namespace kestrel::fix {
+
+/// What the accounts of one Session share.
+struct SessionContext {
+  AdapterContext& adapter;
+  std::string username;
+  ClientSession& client;
+  std::optional<SessionEngine>& engine;
+  ClockReading gateway_read_time;  // Later than `adapter.now`, by as much as a pause.
+};
+
+/// Joins the stored orders of one account to that account of the OUCH session.
+class AccountSession final : OrderTracker::Output {
+ public:
+  /// Call at the start of the first OUCH session, which has a grant for `index`.
+  AccountSession(SessionContext& context, std::uint8_t index, AccountScope scope);
+
+  /// A new OUCH session has started with a grant for the account.
+  void on_session_start();
+  /// Labels the requests that the client library is about to resend.
+  void on_session_resume();
+  // The client library passes on no end marker, and no restated order before it.
+  void observe_report(const ouch::AccountQueryResponse& report);
+  void observe_report(const ouch::Accepted& report);
+  void observe_report(const ouch::Executed& report);
+  void observe_report(const ouch::Rejected& report) {
+    is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
+  }
+  void observe_report(const ouch::SystemEvent& report) {
+    is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
+  }
+  /// Sends the cancels and queries that are due. Follows each read from the gateway.
+  void on_poll();
+  [[nodiscard]] MonotonicTime get_poll_deadline() const;
+
+  [[nodiscard]] std::uint8_t get_index() const { return index_; }
+  [[nodiscard]] AccountId get_id() const { return id_; }
+  [[nodiscard]] LoginStore& get_store() { return store_; }
+  [[nodiscard]] const LoginStore& get_store() const { return store_; }
+  [[nodiscard]] OrderTracker& get_tracker() { return tracker_; }
+  [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
+
+ private:
+  /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
+  void label_cancel(const Order& order, OrderId order_id);
+  /// Returns the library's order for `terms` of `order`, or nullptr.
+  [[nodiscard]] const ClientOrder* find_live_order(const Order& order,
+                                                   const OrderTerms& terms) const;
+  /// Includes the executions that are received but not yet applied.
+  [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;
+  void send_report(const Message& report) override;
+  void send_cancel(const Order& order, Quantity open_quantity) override;
+  void send_rename(const Order& order) override;
+
+  SessionContext& context_;
+  ClientSession& client_;
+  std::uint8_t index_;  // The UserRefIdx.
+  AccountId id_;
+  LoginStore store_;
+  OrderTracker tracker_;
+  // Restated or executed in the current read from the gateway. The tracker may apply that much
+  // later.
+  std::vector<OrderId> changed_order_ids_;
+  // By the reports of an unfinished recovery, which neither the library nor the store has applied.
+  std::map<OrderId, Quantity> recovery_executed_quantities_;
+  MonotonicTime epoch_query_time_;   // The earliest for the next query.
+  bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
+  bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
+  bool is_day_requested_ = false;
+};
+
+}  // namespace kestrel::fix
