@@ -208,7 +208,7 @@ def test_controls_change_balances_limits_logins_and_instruments(cluster, console
 
 
 def test_market_page_shows_prices_depth_and_trades(cluster, console):
-    maker, taker = open_session(cluster, 1), open_session(cluster, 2)
+    maker, taker = open_session(cluster, 1), open_session(cluster, 2, reports_breaks=True)
     for quantity, side, price in [(5, "B", 990_000), (2, "B", 980_000), (9, "S", 1_010_000)]:
         maker.enter_order(quantity, side=side, symbol="SYM003", price=price)
     match_number = taker.execute_order(4, symbol="SYM003", price=1_010_000).match_number
