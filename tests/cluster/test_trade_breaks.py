@@ -304,9 +304,10 @@ def test_no_execution_follows_a_break_that_the_session_omits(cluster, desk):
     seller = open_session(cluster, LARGE_ACCOUNT_IDS[0], 1)
     match_number = make_trade(buyer, seller, 1)
     buyer.enter_order(2)
-    cluster.gateways[0].pause()  # It then reads the break and the execution in one batch.
-    desk.fetch_json("trades break", match_number, *REASON)
+    # The engine then resends the break and the execution in one datagram.
+    cluster.gateways[0].set_fault_rules({"kinds": ["channel"], "drop": 1})
+    break_trade(desk, match_number)
     seller.expect_report(BrokenTrade)
     seller.execute_order(2, side="S")
-    cluster.gateways[0].resume()
+    cluster.gateways[0].set_fault_rules()
     assert [packet.packet_type for packet in iter(buyer.receive_packet, None)] == [soup.DEBUG]
