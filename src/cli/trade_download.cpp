@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include <deque>
 #include <future>
 #include <thread>
 
@@ -204,42 +205,67 @@ Result<> check_stream_bounds(Sequence after, Sequence through, Sequence end_sequ
   return {};
 }
 
-/// Fetches pages in order. While there is a backlog, it requests several ahead.
+/// Fetches pages in order. While there is a backlog, it requests several ranges ahead.
 class PagePrefetcher {
  public:
-  PagePrefetcher(ApiClient& client, const Endpoint& endpoint)
-      : client_{client}, endpoint_{endpoint} {}
+  PagePrefetcher(ApiClient& client, const Endpoint& endpoint, bool is_one_account)
+      : client_{client}, endpoint_{endpoint}, is_one_account_{is_one_account} {}
 
-  Result<TradePage> fetch_next_page(const Json& values) {
-    const auto entry =
-        pages_.empty() ? Pages::node_type{} : pages_.extract(values.at("after").get<Sequence>());
-    if (!entry) {
-      pages_.clear();  // A lagging replica has made the previous page short.
+  Result<TradePage> fetch_next_page(Json values) {
+    if (ranges_.empty()) {
+      return fetch_page(client_, endpoint_, values);
     }
-    return entry ? entry.mapped().get() : fetch_page(client_, endpoint_, values);
+    const auto fetch_range = [&] {
+      if (ranges_.front().after != values.at("after").get<Sequence>()) {
+        // The previous page ended before its range, at a row limit or at a lagging replica's end.
+        range_size_ = std::max<std::uint64_t>(range_size_ / 2, kPageSequenceCount);
+        values["through"] = ranges_.front().after;
+        return fetch_page(client_, endpoint_, values);
+      }
+      auto page = ranges_.front().page.get();
+      if (is_one_account_ && page && page->rows.size() < kMinAccountPageBytes) {
+        range_size_ = std::max(range_size_, 2 * (page->last_sequence - ranges_.front().after));
+      }
+      ranges_.pop_front();
+      return page;
+    };
+    return fetch_range().map([this](TradePage page) {
+      page.end_sequence = end_sequence_;  // The server's is that of the range.
+      return page;
+    });
   }
 
-  /// Requests the whole pages that are known to follow `page`.
+  /// Requests the whole ranges that are known to follow `page`.
   void prefetch_after(const TradePage& page, Json values) {
-    for (Sequence after = page.last_sequence;
-         after + kPageSequenceCount <= page.end_sequence &&
-         get_generation(after) == get_generation(page.end_sequence) &&
-         pages_.size() < kMaxConcurrentPageCount;
-         after = after + kPageSequenceCount) {
-      if (!pages_.contains(after)) {
-        values["after"] = after;
-        pages_[after] = std::async(std::launch::async, fetch_page, std::ref(client_),
-                                   std::cref(endpoint_), values);
-      }
+    end_sequence_ = page.end_sequence;
+    next_sequence_ = ranges_.empty() ? page.last_sequence : next_sequence_;
+    while (next_sequence_ + range_size_ <= end_sequence_ &&
+           get_generation(next_sequence_) == get_generation(end_sequence_) &&
+           ranges_.size() < kMaxConcurrentPageCount) {
+      const Sequence after = std::exchange(next_sequence_, next_sequence_ + range_size_);
+      values["after"] = after;
+      values["through"] = next_sequence_;
+      ranges_.push_back({after, std::async(std::launch::async, fetch_page, std::ref(client_),
+                                           std::cref(endpoint_), values)});
     }
   }
 
  private:
-  using Pages = std::map<Sequence, std::future<Result<TradePage>>>;  // By "after".
+  /// One account's ranges grow until their pages have this size, so a sparse one needs few.
+  static constexpr std::size_t kMinAccountPageBytes = 512 << 10;
+
+  struct Range {
+    Sequence after{};
+    std::future<Result<TradePage>> page;
+  };
 
   ApiClient& client_;
   const Endpoint& endpoint_;
-  Pages pages_;
+  bool is_one_account_;
+  std::deque<Range> ranges_;
+  std::uint64_t range_size_ = kPageSequenceCount;
+  Sequence next_sequence_{};  // The end of the last of `ranges_`.
+  Sequence end_sequence_{};
 };
 
 }  // namespace
@@ -265,7 +291,8 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
     KESTREL_RETURN_IF_ERROR(resume_export(client, endpoint, output, checkpoint, values));
   }
   const bool should_follow = arguments->find_value<bool>("follow").value_or(false);
-  PagePrefetcher prefetcher{client, endpoint};
+  PagePrefetcher prefetcher{client, endpoint,
+                            arguments->find_value<AccountId>("account_id").has_value()};
   ProgressReporter progress;
   while (true) {
     const auto page = prefetcher.fetch_next_page(values);
@@ -276,9 +303,7 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
       KESTREL_RETURN_IF_ERROR(check_stream_bounds(after, *through, page->end_sequence));
     }
     values["position"] = page->position;
-    if (!arguments->find_value<AccountId>("account_id")) {  // One account's pages vary in length.
-      prefetcher.prefetch_after(*page, values);
-    }
+    prefetcher.prefetch_after(*page, values);
     KESTREL_RETURN_IF_ERROR(output.write_page(page->rows));
     const bool is_last_page = through && page->last_sequence >= *through;
     if (options.should_resume) {

@@ -4,7 +4,7 @@ import shutil
 import urllib.request
 
 from support.risk_desk import RiskDesk
-from support.session import LARGE_ACCOUNT_IDS, open_session
+from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.waiting import wait_for_value
 
 
@@ -74,3 +74,18 @@ def test_account_export_equals_the_filtered_export_across_files(start_exchange):
     for account_id in (1, LARGE_ACCOUNT_IDS[0]):
         assert desk.export_trades("--account-id", account_id) == [
             row for row in rows if row["account_id"] == str(account_id)]
+
+
+def test_account_export_is_complete_while_its_ranges_grow_and_overflow(start_exchange):
+    """The command's ranges double while they have few rows, and then exceed a page's row limit."""
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    account_id = LARGE_ACCOUNT_IDS[0]
+    session, other_session = (open_session(cluster, login) for login in LARGE_ACCOUNT_IDS)
+    session.generate_trade_reports(70_000)  # Fills the first page, which has no range.
+    other_session.generate_trade_reports(300_000)
+    session.generate_trade_reports(200_000)
+    other_session.generate_trade_reports(200_000)
+    other_session.wait_for_exposure(filled=500_000 * PRICE)
+    sequences = [int(row["sequence"]) for row in desk.export_trades("--account-id", account_id)]
+    assert len(sequences) == 270_000 and sequences == sorted(set(sequences))
