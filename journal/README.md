@@ -53,6 +53,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 ## Replication and channels
 
 - [Replication with an unsynced journal](replication-protocol.md)
+- [A replica that lacks CPU time loses its role](starved-replicas.md)
 - [Who leads, who responds, and whose clock counts](replica-roles.md)
 - [Stalls from checkpoints and catch-up](replication-stalls.md)
 - [Orders do not wait for a stalled disk](disk-stalls.md)

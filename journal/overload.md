@@ -39,6 +39,12 @@ With one gateway in `pinned` and 4.5M orders/s for 10 s, goodput was 492,000, 47
 [the changes against storms](failover-storms.md), alternately. Steal was 9 to 16% in the first two pairs and 0 in the last. That series did not
 measure the capacity; `benchmarks/overload.py` now does.
 
+## Plain clients
+
+A client without the libraries gets only TCP's back-pressure, until an engine's backlog causes `overloaded`. The gateway could refuse the orders of a session whose input
+has not drained for a second. It cannot tell an open-loop overload from a bulk upload with blocking writes, though: both keep the socket full. Such an upload has every
+order accepted in 0.3.1, and would lose most of them, so this was not built. A plain client sees the same signal as the libraries do, in its own send queue.
+
 ## A flood that starves the gateway's other input
 
 At three times the capacity of one gateway on rings (1.55M orders/s), goodput fell to 75,000/s, and 2.3 million orders got `stream_gap` (steal 0.0%).

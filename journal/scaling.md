@@ -167,4 +167,4 @@ awaited. The wait now starts once the checker has caught up.
 ## What stands in the way
 
 A replica that is slow but alive keeps its role. Both runs at 6M orders/s with refusals had a leader that received half of its CPU time for seconds, beside a backup with at most 16% steal,
-and one slow engine pauses sessions for all engines. A leader should hand over when its input is late and a backup's is not. That is not built.
+and one slow engine pauses sessions for all engines. Such a leader [now hands over](starved-replicas.md); these runs precede that.

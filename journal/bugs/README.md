@@ -399,6 +399,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-8](replication-8.md): One wrong clock reached timestamps
 - [replication-10](replication-10.md): A start dropped the clean-stop position, so corruption lost acked orders silently
 - [replication-11](replication-11.md): A disk that filled during the conversion from 0.1.0 failed the replica until its restart
+- [report-after-gap](report-after-gap.md): after a missed break, the next login repeats an execution and omits the break
 - [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [reruns-2](reruns-2.md): a backup could not repair a second corrupt block of one journal file
 - [reruns-3](reruns-3.md): `journal summary --verify` failed after the repair of an open journal file

@@ -57,6 +57,13 @@ def test_faults_with_clients_on_rings_keep_the_promises(tmp_path, fault_name):
     assert sum_metric(report, "tcp_reads_total") == 0
 
 
+@pytest.mark.parametrize("fault_name", ["engine-slow", "responder-slow", "sequencer-slow"])
+def test_replica_without_cpu_time_keeps_the_promises(fault_name):
+    """The rate makes an engine busy enough to change roles, unless the whole host is slow."""
+    run_bench("--rate", 40_000, "--engines", 1, "--duration", 1, "--warmup", 0.5,
+              "--fault", fault_name)
+
+
 def test_disk_stall_refuses_nothing_and_causes_no_election():
     """Without growth, these sizes hold 0.5 MiB of log and 16,000 events."""
     report = run_bench("--rate", 10_000, "--duration", 1, "--warmup", 0.5, "--fault", "disk-stall",
