@@ -92,13 +92,15 @@ class RingProducer : public SharedRing {
   /// Queues `header` followed by `body`, at most 65,535 bytes. Returns false if the ring is full.
   /// Requires !has_staged_records().
   [[nodiscard]] bool push(std::uint8_t tag, Bytes header, Bytes body) {
-    return write_record</*IsFirstLineStaged=*/false>(tag, header, body);
+    return write_record</*IsStaged=*/false>(tag, header, body);
   }
 
   /// Like `push`, but the consumer sees no staged record before `publish`.
   ///
-  /// A store to the line that the consumer polls delays all later stores until that line arrives.
-  /// A producer with several rings stages their records, and then requests those lines together.
+  /// A store to a line that the consumer has read delays all later stores until that line arrives,
+  /// and the consumer's prefetcher also reads the lines after the one that it polls. So a producer
+  /// with several rings copies each one's first record to local memory, and requests all their
+  /// lines before it writes any.
   [[nodiscard]] bool stage(std::uint8_t tag, Bytes header, Bytes body) {
     return has_staged_records() ? write_record<false>(tag, header, body)
                                 : write_record<true>(tag, header, body);
@@ -107,8 +109,15 @@ class RingProducer : public SharedRing {
   /// These two require has_staged_records().
   void prefetch_polled_line() const { prefetch_line_for_write(get_line(staged_position_)); }
   void publish() {
-    std::memcpy(get_line(staged_position_) + sizeof(RecordHeader), staged_payload_.data(),
-                staged_payload_.size());
+    // The polled line is last, so that the consumer cannot take it back between two stores.
+    std::byte* const line = get_line(staged_position_);
+    for (std::size_t index = 1; index < staged_line_count_; ++index) {
+      std::memcpy(line + index * kLineSize, &staged_lines_[index * kLineSize], kLineSize);
+    }
+    if (staged_line_count_ > 0) {
+      std::memcpy(line + sizeof(RecordHeader), &staged_lines_[sizeof(RecordHeader)],
+                  kLineSize - sizeof(RecordHeader));
+    }
     store_header(staged_position_, std::exchange(staged_header_, {}));
   }
 
@@ -128,7 +137,10 @@ class RingProducer : public SharedRing {
   }
 
  private:
-  template <bool IsFirstLineStaged>
+  static constexpr std::size_t kMaxStagedLineCount = 8;
+  static constexpr std::uint64_t kPrefetchedLineCount = 4;
+
+  template <bool IsStaged>
   [[nodiscard]] bool write_record(std::uint8_t tag, Bytes header, Bytes body) {
     const std::size_t size = header.size() + body.size();
     const std::uint64_t line_count = count_lines(size);
@@ -137,13 +149,16 @@ class RingProducer : public SharedRing {
     if (!has_space_through(end)) [[unlikely]] {
       return false;
     }
-    std::byte* const payload = get_line(start) + sizeof(RecordHeader);
-    if (IsFirstLineStaged && start == position_) {
-      copy_staged_part(header, payload, 0);
-      copy_staged_part(body, payload, header.size());
-    } else {
-      std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), payload));
+    std::byte* record = get_line(start);
+    if constexpr (IsStaged) {
+      staged_line_count_ = start == position_ && line_count <= kMaxStagedLineCount ? line_count : 0;
+      for (std::size_t index = 1; index < staged_line_count_; ++index) {
+        prefetch_line_for_write(record + index * kLineSize);
+      }
+      record = staged_line_count_ > 0 ? staged_lines_.data() : record;
     }
+    std::copy(body.begin(), body.end(),
+              std::copy(header.begin(), header.end(), record + sizeof(RecordHeader)));
     // An older payload can look like the next header. Only then is that line taken from the
     // consumer, which will poll it.
     if (has_record_at(end)) [[unlikely]] {
@@ -154,7 +169,7 @@ class RingProducer : public SharedRing {
       store_header(start, first_header);
       first_header = {.sequence = get_sequence(position_), .is_wrap = 1};
     }
-    if constexpr (IsFirstLineStaged) {
+    if constexpr (IsStaged) {
       staged_position_ = position_;
       staged_header_ = first_header;
     } else {
@@ -162,19 +177,11 @@ class RingProducer : public SharedRing {
     }
     position_ = end;
     // Not the line at `end`, which the consumer's polling would take back.
-    prefetch_line_for_write(get_line(end + 1));
-    prefetch_line_for_write(get_line(end + 2));
-    return true;
-  }
-
-  /// Writes `part` at `offset` of the record's `payload`, except for the bytes of its first line.
-  void copy_staged_part(Bytes part, std::byte* payload, std::size_t offset) {
-    const std::size_t staged_size =
-        std::min(part.size(), staged_payload_.size() - std::min(offset, staged_payload_.size()));
-    if (staged_size > 0) {
-      std::memmove(staged_payload_.data() + offset, part.data(), staged_size);
+#pragma GCC unroll 4
+    for (std::uint64_t distance = 1; distance <= kPrefetchedLineCount; ++distance) {
+      prefetch_line_for_write(get_line(end + distance));
     }
-    std::copy(part.begin() + staged_size, part.end(), payload + offset + staged_size);
+    return true;
   }
 
   [[nodiscard]] std::uint64_t find_start(std::uint64_t line_count) const {
@@ -193,7 +200,8 @@ class RingProducer : public SharedRing {
   std::uint64_t read_position_;  // Reloaded only when the ring appears full.
   std::uint64_t staged_position_ = 0;
   RecordHeader staged_header_;  // Its sequence is 0 if no record is staged.
-  std::array<std::byte, kLineSize - sizeof(RecordHeader)> staged_payload_{};
+  std::size_t staged_line_count_ = 0;  // 0 if the staged record's payload is already in the ring.
+  std::array<std::byte, kMaxStagedLineCount * kLineSize> staged_lines_{};
 };
 
 /// What tells whether a ring has a record, until the consumer's next `pop`.
