@@ -63,12 +63,11 @@ Result<> ServiceHost::apply_command(Command command, EntryTime time) {
   }
   commit_timer_.add_item(time.wall, command.body.size());
   KESTREL_RETURN_IF_ERROR(ServiceMachine::apply_command(command, time));
-  if (read_clock_ && replica_.has_unapplied_entries()) {
+  if (read_clock_) {
+    // Only the sender's channel has an accept. The others get a later time.
     update_commit_time(read_clock_());
-    host_.channels.drain_dirty_channels([this](Channel& channel) {
-      channel.state.outbound.stamp_messages(commit_time_);
-      return false;
-    });
+    host_.channels.get_channel(get_command_peer(command.tag))
+        .state.outbound.stamp_messages(commit_time_);
   }
   return {};
 }

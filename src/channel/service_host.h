@@ -25,7 +25,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   MonotonicTime get_next_deadline(MonotonicTime now) const override;
   void on_stop() override { replica_.on_stop(); }
 
-  /// In a backlog, the responder then reads `read_clock` after each command for its commit time.
+  /// The responder then reads `read_clock` after each command for its commit time.
   /// Otherwise the commands of one poll all get the time of the flush.
   void set_clock(std::function<ClockReading()> read_clock) { read_clock_ = std::move(read_clock); }
 
