@@ -142,7 +142,7 @@ void Engine::set_rule_version(RuleVersion version) {
 }
 
 void Engine::prefetch_messages(std::span<const Bytes> commands) {
-  prefetch_requests(commands, accounts_, orders_);
+  prefetched_count_ = prefetch_requests(commands, accounts_, orders_);
 }
 
 void Engine::resume_command() {
@@ -305,12 +305,12 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
 
 [[gnu::flatten]] Bytes Engine::apply_requests(GatewayId gateway_id, Bytes messages) {
   responses_.select_gateway(gateway_id);
-  std::size_t count = 0;
   do {
     // The misses of a single request overlap without help.
-    if (messages.size() > sizeof(ReplaceRequest) && count++ % kPrefetchBatchSize == 0) {
-      prefetch_requests({&messages, 1}, accounts_, orders_);
+    if (prefetched_count_ == 0 && messages.size() > sizeof(ReplaceRequest)) {
+      prefetched_count_ = prefetch_requests({&messages, 1}, accounts_, orders_);
     }
+    prefetched_count_ -= prefetched_count_ > 0 ? 1 : 0;
     const Bytes message = consume_message(messages);
     KESTREL_ASSERT(!message.empty(), "gateway {} sent no whole message", gateway_id);
     on_gateway_message(gateway_id, message);

@@ -170,6 +170,7 @@ class Engine : public Service {
   StampTable stamps_;
   CredentialSequences credentials_;
   std::function<bool()> checkpoint_condition_ = [] { return true; };
+  std::size_t prefetched_count_ = 0;  // Of the next messages. It affects only speed.
   ByteBuffer deferred_buffer_;
   Bytes deferred_messages_;  // What the unfinished command has yet to apply; in deferred_buffer_.
   CrossExecutor crosses_{orders_, book_, matcher_, steps_, command_time_};

@@ -128,7 +128,7 @@ class BatchPrefetcher {
 
 }  // namespace
 
-[[gnu::flatten]] void prefetch_requests(std::span<const Bytes> commands,
+[[gnu::flatten]] std::size_t prefetch_requests(std::span<const Bytes> commands,
                                         const EngineAccountTable& accounts,
                                         const OrderStore& orders) {
   BatchPrefetcher prefetcher{accounts, orders};
@@ -140,6 +140,7 @@ class BatchPrefetcher {
     }
   }
   prefetcher.prefetch_orders();
+  return count;
 }
 
 }  // namespace kestrel
