@@ -106,7 +106,7 @@ TEST(SharedRingTest, ShowsStagedRecordsOnlyOncePublishedAndLosesThemInARestart) 
   std::vector<std::string> staged_payloads;
   std::mt19937 random{1};
   for (int step = 0; step < 100'000; ++step) {
-    const ByteBuffer payload = make_deceptive_payload(random() % 300, producer.position_);
+    const ByteBuffer payload = make_deceptive_payload(random() % 900, producer.position_);
     const std::size_t header_size = std::min<std::size_t>(random() % 80, payload.size());
     if (producer.stage(0, Bytes{payload}.first(header_size), Bytes{payload}.subspan(header_size))) {
       staged_payloads.push_back(to_text(payload));
