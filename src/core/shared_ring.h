@@ -199,7 +199,7 @@ class RingProducer : public SharedRing {
 
   std::uint64_t read_position_;  // Reloaded only when the ring appears full.
   std::uint64_t staged_position_ = 0;
-  RecordHeader staged_header_;  // Its sequence is 0 if no record is staged.
+  RecordHeader staged_header_;         // Its sequence is 0 if no record is staged.
   std::size_t staged_line_count_ = 0;  // 0 if the staged record's payload is already in the ring.
   std::array<std::byte, kMaxStagedLineCount * kLineSize> staged_lines_{};
 };

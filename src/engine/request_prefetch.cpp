@@ -129,8 +129,8 @@ class BatchPrefetcher {
 }  // namespace
 
 [[gnu::flatten]] std::size_t prefetch_requests(std::span<const Bytes> commands,
-                                        const EngineAccountTable& accounts,
-                                        const OrderStore& orders) {
+                                               const EngineAccountTable& accounts,
+                                               const OrderStore& orders) {
   BatchPrefetcher prefetcher{accounts, orders};
   std::size_t count = 0;
   for (Bytes messages : commands) {

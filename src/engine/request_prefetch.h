@@ -16,6 +16,6 @@ template <WireValue Value>
 /// Starts loading the accounts and orders that the first kPrefetchBatchSize messages of `commands`
 /// will touch. Each command holds whole messages. Returns the number of those messages.
 std::size_t prefetch_requests(std::span<const Bytes> commands, const EngineAccountTable& accounts,
-                       const OrderStore& orders);
+                              const OrderStore& orders);
 
 }  // namespace kestrel
