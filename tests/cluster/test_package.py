@@ -97,7 +97,7 @@ def test_installed_systemd_units_are_valid(tmp_path):
         # systemd searches only the system's directories for an executable without a path.
         text = path.read_text().replace("ExecStart=", f"ExecStart={tmp_path}/bin/")
         path.write_text(text)
-        command, options = re.search(r"ExecStart=(.*?) (--.*)", text).groups()
+        command, options = re.search(r"ExecStart=(.*?)( --.*|\n)", text).groups()
         help_text = run_program(*command.split(), "--help").stdout
         assert all(option in help_text for option in re.findall(r"--[\w-]+", options)), path.name
     result = run_program("systemd-analyze", "verify", unit_directory / "kestrel.target",
