@@ -79,7 +79,7 @@ Seeds make_fix_seeds() {
       {"D", order + "40=1|59=3|110=5|453=1|448=P|447=D|452=1|354=2|355=a||"},
       {"G", order + "41=A|40=2|44=99|59=7|"},
       {"F", order + "41=A|"},
-      {"q", fmt::format("11=C|530=1|55=AAA|54=2|60={}|", kSendingTime)}};
+      {"q", fmt::format("1=U1|11=C|530=1|55=AAA|54=2|60={}|", kSendingTime)}};
   Seeds seeds;
   std::string stream;
   for (const auto& [type, fields] : bodies) {

@@ -1,10 +1,13 @@
 #include <future>
+#include <set>
 
 #include "accounts/account_service.h"
 #include "engine/engine_node.h"
 #include "fuzz/cluster_target.h"
 #include "gateway/gateway.h"
 #include "sequencer/sequencer_node.h"
+#include "standby/copy_source.h"
+#include "standby/follower.h"
 #include "storage/checksummed_file.h"
 #include "unit/gateway/test_cluster.h"
 
@@ -15,6 +18,10 @@ using gateway::TestCluster;
 using Process = TestCluster::Process;
 
 constexpr std::size_t kChecksummedHeaderSize = 24;
+
+StreamEvent make_deposit() {
+  return make_event(EventType::kDeposit, AccountId{1}, Transfer{{}, Money{1}});
+}
 
 void run_trading_session(TestCluster& cluster) {
   Connection connection{cluster.get_gateway(0), 1, cluster.get_time()};
@@ -130,7 +137,7 @@ Seeds record_datagrams(NodeId node_id) {
     }
     return false;
   });
-  cluster.send_admin_request(make_event(EventType::kDeposit, AccountId{1}, Transfer{{}, Money{1}}));
+  cluster.send_admin_request(make_deposit());
   run_trading_session(cluster);
   replay_datagrams(node_id, seed);  // No assertion may fail on the unchanged recording.
   return {seed};
@@ -143,15 +150,24 @@ Target make_datagram_target(const char* name, NodeId node_id) {
   return {name, run_input, [node_id] { return record_datagrams(node_id); }};
 }
 
-/// Returns the name and contents of a checkpoint file that `node_id` wrote after trading.
-std::pair<std::string, ByteBuffer> record_checkpoint(NodeId node_id) {
+/// Returns the files of `node_id` after trading, with checkpoints.
+MemoryDisk::Image record_disk(NodeId node_id) {
   ClusterConfig config = make_config();
+  config.replication.segment_bytes = 256;
   config.replication.checkpoint_interval_bytes = 256;
   config.stream.ledger_checkpoint_event_count = 1;
   TestCluster cluster{config, make_genesis(1)};
   run_trading_session(cluster);
-  cluster.run_for(1s);
-  auto image = cluster.get_processes().at(node_id).disk.copy_image();
+  for (int count = 0; count < 10; ++count) {  // So that a checkpoint follows the trade.
+    cluster.send_admin_request(make_deposit());
+    cluster.run_for(100ms);
+  }
+  return cluster.get_processes().at(node_id).disk.copy_image();
+}
+
+/// Returns the name and contents of a checkpoint file that `node_id` wrote after trading.
+std::pair<std::string, ByteBuffer> record_checkpoint(NodeId node_id) {
+  auto image = record_disk(node_id);
   std::erase_if(image, [](const auto& file) { return !file.first.ends_with(".checkpoint"); });
   KESTREL_ASSERT(!image.empty(), "{} wrote no checkpoint", format_node_name(node_id));
   return *image.rbegin();
@@ -176,17 +192,92 @@ Target make_checkpoint_target(const char* name, NodeId node_id) {
   return {name, run_input, make_seeds};
 }
 
+/// A sequencer replica's files, and a new standby.
+class StandbyLink {
+ public:
+  explicit StandbyLink(const MemoryDisk::Image& image) { source_disk_.restore_image(image); }
+
+  Result<ByteBuffer> serve_request(const standby::CopyRequest& request) {
+    return source_.serve_request(request, {.is_healthy = true});
+  }
+  Result<> apply_reply(Bytes reply) {
+    const auto header = consume_value<standby::ReplyHeader>(reply);
+    return header ? follower_->apply_reply(*header, reply) : make_error("the reply has no header");
+  }
+  [[nodiscard]] const standby::Follower& get_follower() const { return *follower_; }
+
+ private:
+  ClusterConfig config_ = make_config();
+  Genesis genesis_ = make_genesis(1);
+  MemoryDisk source_disk_;
+  MemoryDisk follower_disk_;
+  standby::CopySource source_{source_disk_, genesis_};
+  std::unique_ptr<standby::Follower> follower_ =
+      standby::Follower::open(follower_disk_, config_, genesis_).value();
+};
+
+/// Returns the disks of a sequencer replica with its whole log, and of one with a trimmed log.
+const std::array<MemoryDisk::Image, 2>& get_source_images() {
+  static const std::array images = [] {
+    const MemoryDisk::Image image = record_disk(kSequencer);
+    MemoryDisk::Image trimmed_image = image;
+    trimmed_image.erase(replication::kSegmentNames.format_name(1));
+    return std::array{image, trimmed_image};
+  }();
+  return images;
+}
+
+void run_standby_requests(Bytes input) {
+  for (const MemoryDisk::Image& image : get_source_images()) {
+    StandbyLink link{image};
+    for (Bytes rest = input; const auto request = consume_value<standby::CopyRequest>(rest);) {
+      std::ignore = link.serve_request(*request);
+    }
+  }
+}
+
+/// Each chunk is one reply. A standby stops at the first that it refuses.
+void run_standby_replies(Bytes input) {
+  StandbyLink link{{}};
+  run_with_trusted_input([&] {
+    while (!input.empty() && link.apply_reply(consume_chunk(input))) {
+    }
+  });
+}
+
+/// Returns the replies, or else the requests, with which a standby catches up with each source.
+Seeds record_standby_messages(bool selects_replies) {
+  Seeds seeds;
+  std::set<standby::ReplyKind> reply_kinds;
+  for (const MemoryDisk::Image& image : get_source_images()) {
+    StandbyLink link{image};
+    ByteBuffer& seed = seeds.emplace_back();
+    for (int count = 0; count < 8; ++count) {
+      const standby::CopyRequest request = link.get_follower().make_request(200);
+      const ByteBuffer reply = link.serve_request(request).value();
+      KESTREL_ASSERT(link.apply_reply(reply).has_value(), "reply {} was refused", count);
+      reply_kinds.insert(load_value<standby::ReplyHeader>(reply).kind);
+      selects_replies ? append_chunk(seed, reply) : append_value(seed, request);
+    }
+  }
+  KESTREL_ASSERT(reply_kinds.size() == 3, "the seeds have {} kinds of replies", reply_kinds.size());
+  return seeds;
+}
+
 }  // namespace
 
 std::vector<Target> list_node_targets() {
-  return {make_datagram_target("account_service_datagrams", kAccountService),
-          make_datagram_target("engine_backup_datagrams", get_replica(kEngine, 1)),
-          make_datagram_target("engine_leader_datagrams", kEngine),
-          make_datagram_target("gateway_datagrams", kGateway),
-          make_datagram_target("sequencer_datagrams", kSequencer),
-          make_checkpoint_target("account_service_checkpoint", kAccountService),
-          make_checkpoint_target("engine_checkpoint", kEngine),
-          make_checkpoint_target("sequencer_checkpoint", kSequencer)};
+  return {
+      make_datagram_target("account_service_datagrams", kAccountService),
+      make_datagram_target("engine_backup_datagrams", get_replica(kEngine, 1)),
+      make_datagram_target("engine_leader_datagrams", kEngine),
+      make_datagram_target("gateway_datagrams", kGateway),
+      make_datagram_target("sequencer_datagrams", kSequencer),
+      make_checkpoint_target("account_service_checkpoint", kAccountService),
+      make_checkpoint_target("engine_checkpoint", kEngine),
+      make_checkpoint_target("sequencer_checkpoint", kSequencer),
+      {"standby_replies", run_standby_replies, [] { return record_standby_messages(true); }},
+      {"standby_requests", run_standby_requests, [] { return record_standby_messages(false); }}};
 }
 
 }  // namespace kestrel::fuzz
