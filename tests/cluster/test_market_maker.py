@@ -210,15 +210,17 @@ def test_market_maker_stays_exact_through_a_day_with_faults(cluster, desk, drop_
 def test_market_maker_program_cancels_its_quotes_at_an_interrupt(cluster, desk, tmp_path):
     feeds_path = tmp_path / "feeds.json"
     feeds_path.write_text(desk.run_command("market feeds --json").stdout)
-    command = [sys.executable, market_maker.__file__, feeds_path, *get_credentials(cluster, 1),
-               SYMBOL, "0.01", "100", *cluster.gateway_addresses]
+    # A shell's background job inherits an ignored SIGINT.
+    command = ["env", "--default-signal=INT", sys.executable, market_maker.__file__, feeds_path,
+               *get_credentials(cluster, 1), SYMBOL, "0.01", "100", *cluster.gateway_addresses]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True,
                           env={"PYTHONPATH": ":".join(sys.path)}) as process:
         try:
             wait_until(lambda: desk.fetch_json("account show 1")["open_order_count"] == 2)
-        finally:
             process.send_signal(signal.SIGINT)
-        assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == "0 fills, position 0\n"
+            assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == "0 fills, position 0\n"
+        finally:
+            process.kill()
     assert desk.fetch_json("account show 1")["open_order_count"] == 0
 
 
