@@ -79,12 +79,11 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=20, help="seconds until the loss")
     parser.add_argument("--delay-ms", type=int, default=20, help="in each direction")
     parser.add_argument("--standby-cpus", type=parse_cpus, metavar="FIRST-LAST",
-                        help="for the standby and the link, and then not for the cluster")
+                        help="for the standby, the link and this script")
     parser.add_argument("--without-standby", action="store_true", help="only run the load")
     options, bench_options = parser.parse_known_args()
-    all_cpus = os.sched_getaffinity(0)
-    cluster_cpus = all_cpus - (options.standby_cpus or set())
-    os.sched_setaffinity(0, options.standby_cpus or all_cpus)
+    cluster_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, options.standby_cpus or cluster_cpus)
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
         network = stack.enter_context(SiteNetwork({"main": "a", "far": "d"},
@@ -107,9 +106,11 @@ def main() -> None:
                 standby.start_process()
             lags = sample_lags(cluster, standby,
                                REPORTS_PER_ORDER * options.rate * options.duration)
+            start_time = time.time()
             network.disconnect_site("main")  # The load continues, so that its check completes.
             loss_time = time.time()
             figures = {"median_lag_ms": lags[len(lags) // 2], "max_lag_ms": lags[-1],
+                       "disconnect_ms": 1000 * (loss_time - start_time),  # A part of lost_ms.
                        "checkpoints": standby.fetch_metric("standby_received_checkpoints_total"),
                        "received_mb": standby.fetch_metric("standby_received_bytes_total") / 1e6}
         report = json.loads(bench.communicate()[0])
