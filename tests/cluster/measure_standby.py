@@ -43,7 +43,8 @@ def sample_lags(cluster: Cluster, standby: Standby, last_sequence: float) -> lis
 
     wait_until(lambda: fetch_sequence() > last_sequence / 10, "the load")
     lags = []
-    while 0 < fetch_sequence() < last_sequence:
+    while (sequence := fetch_sequence()) < last_sequence:
+        assert sequence > 0, "the cluster did not carry the rate, and its load has ended"
         lags.append(standby.fetch_metric("standby_lag_microseconds") / 1000)
         time.sleep(SAMPLE_INTERVAL_SECONDS)
     return sorted(lags)
