@@ -43,6 +43,9 @@ class Host final : private Transport {
   [[nodiscard]] std::string_view get_state() const {
     return node_ ? metrics_->get_state() : "down";
   }
+  [[nodiscard]] bool has_metric(const std::string& name) const {
+    return node_ && metrics_->find_metric(name) != nullptr;
+  }
   // These return 0 while no process runs.
   [[nodiscard]] std::uint64_t get_nonce() const { return node_ ? context_->nonce : 0; }
   [[nodiscard]] std::uint64_t get_metric_value(const std::string& name) const {

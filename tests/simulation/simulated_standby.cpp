@@ -85,8 +85,8 @@ bool SimulatedStandby::open_follower() {
 Result<ByteBuffer> SimulatedStandby::serve_request() {
   Host& host = *replicas_.at(tracker_.get_replica_index());
   const std::uint64_t nonce = host.get_nonce();
-  if (nonce == 0 || host.get_state() == "failed") {  // It may have refused its directory.
-    return make_error("{} is down", host.get_name());
+  if (!host.has_metric("stream_last_sequence")) {
+    return make_error("{} is down, or has refused its directory", host.get_name());
   }
   Source& source = sources_.at(tracker_.get_replica_index());
   if (std::exchange(source.nonce, nonce) != nonce) {
