@@ -66,6 +66,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [band-cancel-reason](band-cancel-reason.md): a cancel by a new price band had the reason of a balance reservation
 - [bench-slow-heartbeats](bench-slow-heartbeats.md): the load's idle sessions failed over between two heartbeats
 - [bounded-time-overflow](bounded-time-overflow.md): a faulty replica's log time overflowed a later addition
+- [break-before-first-join](break-before-first-join.md): a withdrawal ignores a break that a starting gateway skipped
 - [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them

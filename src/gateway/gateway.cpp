@@ -392,9 +392,13 @@ void Gateway::on_market_changed(const StreamEvent& event) {
 
 void Gateway::on_stream_reset() {
   sessions_.on_stream_reset();
-  accounts_.visit_current([this](Account& account) {
-    ownership_.reacquire_account(account);  // A fence too can precede a skipped break.
-  });
+  on_stream_joined();
+}
+
+// P1: a fence can precede a skipped break. A withdrawal acquires its account also before the first
+// join.
+void Gateway::on_stream_joined() {
+  accounts_.visit_current([this](Account& account) { ownership_.reacquire_account(account); });
 }
 
 void Gateway::on_ledger_loaded(const AccountLedger& ledger) {

@@ -107,6 +107,7 @@ class Gateway final : public Node,
 
   void on_events(EventSpan events) override;
   void on_stream_reset() override;
+  void on_stream_joined() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
   void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
                          std::span<const Epoch> epochs, ReplayStatus status,

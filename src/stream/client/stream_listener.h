@@ -28,6 +28,9 @@ class StreamListener {
   /// progress continue. The skipped reference events follow through on_events.
   virtual void on_stream_reset() = 0;
 
+  /// The first join has skipped every event through the applied sequence.
+  virtual void on_stream_joined() {}
+
   /// If `ledger.owner` is this gateway, `ledger` is exact at the applied sequence, and on_events
   /// continues its chain. Otherwise the account is not this gateway's at the applied sequence, and
   /// `ledger` is exact only at its `last_sequence`.

@@ -175,6 +175,8 @@ void StreamSubscriber::complete_join(const ReferenceSnapshot& snapshot) {
     if (was_ready) {
       spdlog::warn("skipped the stream from sequence {} to {}", old_sequence, snapshot.sequence);
       report_reset(skipped_events);
+    } else {
+      listener_.on_stream_joined();
     }
   }
   is_joined_ = true;

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "unit/gateway/gateway_fixture.h"
+#include "wire/trade_break.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -106,6 +107,35 @@ TEST_F(WithdrawalTest, AcquiresUnownedAccountAndCountsItsOrders) {
   EXPECT_EQ(execute_admin_request(make_withdrawal(400)), RequestStatus::kOk);
   get_cluster().run_for(config.gateway.login_timeout);
   EXPECT_EQ(get_metric("gateway_accounts"), 0);
+}
+
+TEST_F(WithdrawalTest, CountsABreakBetweenItsFenceAndTheGatewaysFirstJoin) {
+  change_account(EventType::kExposureModeSet, ExposureMode::kNet);
+  TestClient client = start_session();
+  start_session("LARGE", 1).execute_requests(make_sell(1, 8), make_buy(2, 8, 98));
+  client.execute_requests(make_buy(1, 8), make_sell(2, 8, 98));
+  const BreakOrder sell{.match_number = client.get_last_report<ouch::Executed>().match_number,
+                        .buyer = {kLargeAccountId, OrderId{2}},
+                        .seller = {kAccountId, OrderId{2}},
+                        .quantity = 8,
+                        .price = Price{98},
+                        .day_number = 1,
+                        .sell_side = Side::kSell,
+                        .buy_liquidity = Liquidity::kAdded};
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return destination == kGateway0 && source.role == Role::kSequencer &&
+           kind != MessageKind::kChannel;
+  });
+  get_cluster().restart_gateway(0);
+  get_cluster().run_for(50ms);
+  get_cluster().send_admin_request(make_withdrawal(1));
+  get_cluster().run_for(50ms);
+  ASSERT_EQ(get_metric("gateway_accounts"), 1);
+  change_reference_data(EventType::kBreakOrdered, sell);
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(200ms);
+  EXPECT_EQ(execute_admin_request(make_withdrawal(201)), RequestStatus::kInsufficientBalance);
+  EXPECT_EQ(execute_admin_request(make_withdrawal(100)), RequestStatus::kOk);
 }
 
 TEST_F(WithdrawalTest, WithASlowSnapshotDoesNotWaitForAPausedGateway) {
