@@ -20,15 +20,17 @@ A sleeping replica's waits would count, so it asks for a poll each millisecond, 
 ## Thresholds
 
 - **35%, as the median of nine periods of 100 ms.** `cpu-contention` takes 10% in slices of up to 20 ms, and must cause no election. Detection takes 0.5 s.
-- **Both backups at most half of that.** With one, the group would exchange a slow leader for a slow responder.
-- **A backup reports its third highest period.** With medians on both sides, the test in which a leader and a backup lose their CPUs at once had a handover:
+- **One backup with at most half of that.** The first version required both, so that the group would not exchange a slow leader for a slow responder. On separate machines, a sequencer
+  with 55% steal then led for 24 s beside backups with 1% and 45%. Now the good replica leads, and also responds once both others have been starved for a second. Without that
+  second, starvation that followed the responder caused 4 elections and 24 responder changes in the simulator.
+- **A backup reports its third highest period.** With medians on both sides, a test in which several replicas lose their CPUs at once had a handover:
   one median crosses first.
 - **The existing backoffs bound the changes.** In the simulator, starvation that follows the role causes at most 9 handovers in 60 s, or 12 responder changes in 30 s.
   A leader's backoff now returns to 10 s after it has been fit for eight times its length, because steal time moves between machines within a minute.
 
 ## Measurements
 
-3M orders/s in the quick build on 32 vCPUs. The fault stops one process for 15 ms of every 20, for 5 s. Each cell is one run, without and then with the rule, alternately.
+3M orders/s in the quick build on 32 vCPUs. The fault stops one process for 15 ms of every 20, for 5 s. Each cell is one run, without and then with the first version, alternately.
 
 | Fault | Profile | Steal | Refused | Longest round trip, ms | p99 of the fault's later seconds, ms |
 |---|---|---|---|---|---|
@@ -44,4 +46,4 @@ Requiring a backlog as well would avoid that, but would wait for the harm; the h
 
 ## What remains
 
-A slow gateway, or a group with two slow replicas, still sets the tail. So does a leader whose host delays its packets but not its event loop.
+A slow gateway still sets the tail, and a commit still needs one backup, however slow. So does a leader whose host delays its packets but not its event loop.

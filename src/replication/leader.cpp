@@ -12,6 +12,11 @@ constexpr Duration kDiskStallTimeout = 500ms;
 /// another process takes from its CPU, and the difference between two disks' syncs.
 constexpr Duration kLagTolerance = 25ms;
 constexpr int kLagRoundTripCount = 2;
+/// A leader responds once both backups have lacked CPU time for this long. It exceeds the span of a
+/// StallShare, so a former responder's stalls no longer count.
+constexpr Duration kBackupsStarvedTime = 1s;
+/// It then does so for at least this long.
+constexpr Duration kMinLeaderResponseTime = 5s;
 /// How long a slow leader refuses proposals for a backup to get its whole log, plus a round trip.
 constexpr Duration kMaxYieldTime = 1s;
 /// After this time and two heartbeat intervals without two consecutive acks, the backups' timeouts
@@ -96,18 +101,15 @@ bool Leader::are_backups_serving() const {
   });
 }
 
-/// Returns null if this replica is not clearly slower than both backups.
-const char* Leader::find_slow_part() const {
-  if (std::ranges::all_of(senders_, &BackupSender::are_acks_lost)) {
-    return "lossy link";
+/// Returns a backup that can lead and has far more CPU time than this replica.
+std::optional<std::uint8_t> Leader::find_faster_peer() const {
+  for (std::size_t number = 0; number < senders_.size(); ++number) {
+    if (group_.stall_meter.get_share().is_starved_beside(senders_[number].get_stall_share()) &&
+        senders_[number].get_readiness().can_lead && can_backups_sync_a_view()) {
+      return group_.peer_indexes[number];
+    }
   }
-  const auto is_faster = [this](const BackupSender& sender) {
-    return group_.stall_meter.get_share().is_starved_beside(sender.get_stall_share());
-  };
-  if (std::ranges::all_of(senders_, is_faster) && can_backups_sync_a_view()) {
-    return "CPU";
-  }
-  return slowness_.find_slow_part(group_.active_time);
+  return std::nullopt;
 }
 
 void Leader::check_own_speed() {
@@ -132,7 +134,10 @@ void Leader::check_own_speed() {
                        .can_backups_sync_a_view = can_backups_sync_a_view(),
                        .appended_bytes = log_.get_tail().offset,
                        .backup_link = is_measured ? link : LinkSample{}});
-  const char* const slow_part = find_slow_part();
+  const std::optional<std::uint8_t> faster_peer_index = find_faster_peer();
+  const char* const slow_part = std::ranges::all_of(senders_, &BackupSender::are_acks_lost)
+                                    ? "lossy link"
+                                    : (faster_peer_index ? "CPU" : slowness_.find_slow_part(now));
   if (slow_part == nullptr || !are_backups_serving() ||
       !(first.readiness.can_lead || second.readiness.can_lead)) {
     return;
@@ -140,7 +145,7 @@ void Leader::check_own_speed() {
   spdlog::warn("{}: handing over, because its {} is slower than the backups'", group_.name,
                slow_part);
   yield_end_time_ = now + kMaxYieldTime + get_min_round_trip_time();
-  offered_peer_index_.reset();
+  offered_peer_index_ = faster_peer_index;
   group_.start_backoff();
 }
 
@@ -198,8 +203,17 @@ void Leader::poll() {
 std::uint8_t Leader::select_responder() {
   const Duration tolerance = std::max(kLagTolerance, 2 * group_.config.heartbeat_interval) +
                              kLagRoundTripCount * get_min_round_trip_time();
-  const auto is_fit = [tolerance](const BackupSender& sender) {
-    return sender.get_readiness().can_respond && sender.get_lag_time() < tolerance;
+  const auto is_starved = [this](const BackupSender& sender) {
+    return sender.get_stall_share().is_starved_beside(group_.stall_meter.get_share());
+  };
+  if (!std::ranges::all_of(senders_, is_starved)) {
+    unstarved_backup_time_ = group_.active_time;
+  } else if (group_.active_time - unstarved_backup_time_ >= kBackupsStarvedTime) {
+    backups_starved_end_time_ = group_.active_time + kMinLeaderResponseTime;
+  }
+  const auto is_fit = [&](const BackupSender& sender) {
+    return sender.get_readiness().can_respond && sender.get_lag_time() < tolerance &&
+           group_.active_time >= backups_starved_end_time_;
   };
   has_standby_ = std::ranges::all_of(senders_, is_fit);
   // Only the successor can count as starved, so that its growing stable period limits the changes.

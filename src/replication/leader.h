@@ -70,7 +70,7 @@ class Leader {
   [[nodiscard]] bool are_backups_serving() const;
   [[nodiscard]] bool are_acks_missing() const;
   void offer_handover(std::uint8_t peer_index, const Ack& ack);
-  [[nodiscard]] const char* find_slow_part() const;
+  [[nodiscard]] std::optional<std::uint8_t> find_faster_peer() const;
   void check_own_speed();
   [[nodiscard]] std::uint8_t select_responder();
 
@@ -87,6 +87,8 @@ class Leader {
   ResponderSelector responder_selector_;
   std::optional<std::size_t> responding_backup_;
   bool has_standby_ = false;
+  Duration unstarved_backup_time_{};     // When a backup last had enough CPU time.
+  Duration backups_starved_end_time_{};  // Until then, this replica responds.
   Duration last_commit_time_{};
   Duration backups_unfit_time_{};  // When the backups could last not continue without this replica.
   /// When either backup's ack last followed the previous one without a loss.

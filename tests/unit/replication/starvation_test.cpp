@@ -52,12 +52,23 @@ TEST_F(StarvationTest, StarvedResponderIsReplacedUntilItRecovers) {
   EXPECT_EQ(get_total("elections_won"), 1);
 }
 
-TEST_F(StarvationTest, LeaderStaysIfABackupIsStarvedToo) {
+TEST_F(StarvationTest, OnlyReplicaWithCpuTimeLeadsAndResponds) {
   hosts[0].steal_share = 0.55;
-  hosts[2].steal_share = 0.55;
-  run_for(10s);
   hosts[1].steal_share = 0.55;
-  run_for(10s);
+  run_for(3s);
+  const std::uint64_t change_count = get_total("responder_changes");
+  run_for(15s);
+  EXPECT_EQ(get_state(2), "leader");
+  EXPECT_TRUE(get_replica(2).is_responder());
+  EXPECT_EQ(get_total("elections_won"), 2);
+  EXPECT_EQ(get_total("responder_changes"), change_count);
+}
+
+TEST_F(StarvationTest, LeaderStaysIfEveryReplicaIsStarved) {
+  for (Host& host : hosts) {
+    host.steal_share = 0.55;
+  }
+  run_for(20s);
   EXPECT_EQ(get_total("elections_won"), 1);
 }
 
