@@ -108,10 +108,21 @@ void replay_node(benchmark::State& state, NodeId node_id, const char* metric_nam
 
 /// Times a gateway from its start until all of its accounts can trade.
 void replay_logins(benchmark::State& state) {
+  const auto set_engines = [&](Genesis& genesis) {
+    const auto engine_count = static_cast<std::size_t>(state.range(2));
+    const EngineMask engines = select_first_engines(engine_count);
+    for (std::size_t index = 0; index < genesis.accounts.size() && engine_count < 8; ++index) {
+      add_reference_event(genesis, EventType::kEngineSetChanged,
+                          EngineSetChange{.account_id = genesis.accounts[index].id,
+                                          .engines = engines,
+                                          .next_engines = engines});
+    }
+  };
   RecordedLoad load{{.cluster = {.engine_count = 8},
                      .account_count = static_cast<std::size_t>(state.range(0)),
                      .accounts_per_login = static_cast<std::size_t>(state.range(1)),
-                     .gateway_count = 1}};
+                     .gateway_count = 1,
+                     .change_genesis = set_engines}};
   for ([[maybe_unused]] auto iteration : state) {
     NodeReplay replay = load.start_replay(kGateway);
     time_replay(state, replay, load.get_time());
@@ -140,9 +151,10 @@ BENCHMARK_CAPTURE(replay_node, account_service, NodeId{Role::kAccountService},
                   "stream_applied_sequence")
     ->Apply(set_options);
 BENCHMARK(replay_logins)
-    ->ArgNames({"accounts", "per_login"})
-    ->Args({5'000, 250})
-    ->Args({5'000, 1})
+    ->ArgNames({"accounts", "per_login", "engines_in_set"})
+    ->Args({5'000, 250, 8})
+    ->Args({5'000, 250, 2})
+    ->Args({5'000, 1, 8})
     ->Apply(set_options);
 
 }  // namespace

@@ -9,6 +9,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 - [Snapshot plus replay](snapshot-plus-replay.md)
 - [Takeover and fencing](takeover-and-fencing.md)
+- [Engine sets](engine-sets.md)
 - [Exposure counters](exposure-counters.md)
 - [Holds for an account at its limit](holds.md)
 - [Net limits and set balances](net-limits.md)

@@ -29,6 +29,17 @@ The count was shared so that no gateway could miss an engine's reservations at a
 gateway stops if the stream has more engines than it has, and nodes can restart one at a time. An engine joins at an open and a move needs a
 closed market, so existing instruments reach it a day later.
 
-**Retiring is not done.** An engine can be emptied, but exposure is the sum of all engines' `net_reserved` less the ledger's `consumed`, and
-execution cursors are aligned with all engines' counts. Removing one needs those counters moved to another engine at one cut, for every
-account.
+## Retiring is not done
+
+An engine can be emptied and moved to a small host, but its group must keep running. Exposure and cursors include its counters. [Engine sets](engine-sets.md) solve that
+part: once the engine has had no instrument since an open, it could report `FinalCounters` for every account, and each grant would omit it. No epoch needs to change, because it accepts no order.
+
+The rest is every other reader of an engine group, and a retirement that missed one would stop a day roll or fail a backup:
+
+| Reader | Needs |
+|---|---|
+| Commands, usage reports and `account show` | A mask of retired engines in the stream and the genesis, and the stored counters in each sum |
+| The order record | Only an engine's replicas replay its log. Past days need a process that serves the archive without a group, and each day's list of engines |
+| Backups, a new generation and a standby | They prove that the sequencer has every engine's trades from that engine's log |
+| The config | Engine ids are dense, and are in match numbers and cursors, so it needs an entry without nodes |
+| Gateways' health, the sequencer's check of its history, the feed and the checker | The same mask |

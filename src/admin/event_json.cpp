@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "admin/trading_json.h"
+#include "config/engine_set.h"
 #include "config/reference_csv.h"
 #include "core/decimal.h"
 #include "core/node_id.h"
@@ -101,6 +102,11 @@ struct BodyDescriber {
     return {{"account_id", body.account_id},
             {"amount", body.has_amount ? Json(format_money(body.amount)) : Json()}};
   }
+  Json operator()(const EngineSetChange& body) const {
+    Json result{{"account_id", body.account_id}};
+    result.update(describe_engine_set(body));
+    return result;
+  }
   Json operator()(const SettingLink& body) const {
     return {{"setting", get_event_traits(body.type).name}};
   }
@@ -188,6 +194,13 @@ Json describe_position_limit(const PositionLimit& limit) {
           {"symbol", limit.symbol == Symbol{} ? Json() : Json(trim_text(limit.symbol))},
           {"max_long", describe_quantity(limit.max_long)},
           {"max_short", describe_quantity(limit.max_short)}};
+}
+
+Json describe_engine_set(const EngineSetChange& change) {
+  return {{"engines", format_engine_set(change.engines)},
+          {"next_engines", change.next_engines == change.engines
+                               ? Json()
+                               : Json(format_engine_set(change.next_engines))}};
 }
 
 Json describe_break_order(const BreakOrder& order) {

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "config/csv_reader.h"
+#include "config/engine_set.h"
 #include "config/names.h"
 #include "core/decimal.h"
 
@@ -28,6 +29,7 @@ enum AccountColumn : std::uint8_t {
   kFirmLimit,
   kLogins,
   kCancelOnDisconnect,
+  kEngines,
 };
 constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {"account_id"},
@@ -42,12 +44,13 @@ constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {.name = "restricted_symbols", .is_required = false, .may_be_misnamed = false},
 }};
 
-constexpr std::array<CsvColumn, 5> kImportColumns{{
+constexpr std::array<CsvColumn, 6> kImportColumns{{
     {.name = "mode", .is_required = false, .may_be_misnamed = false},
     {.name = "firm", .is_required = false, .may_be_misnamed = false},
     {"firm_limit", false, SplitCheck::kMoney, /*may_be_misnamed=*/false},
     {.name = "logins", .is_required = false, .may_be_misnamed = false, .alias = "login"},
     {.name = "cancel_on_disconnect", .is_required = false, .may_be_misnamed = false},
+    {.name = "engines", .is_required = false, .may_be_misnamed = false},
 }};
 
 enum InstrumentColumn : std::uint8_t {
@@ -200,6 +203,11 @@ Result<> read_import_cells(const CsvRow& row, AccountRow& account) {
         .map_error(
             [&](const Error& error) { return row.make_cell_error(column, error.message).value(); });
   };
+  const auto parse_engines = [&](std::size_t column) {
+    return parse_engine_set(row.get_text(column)).map_error([&](const Error& error) {
+      return row.make_cell_error(column, error.message).value();
+    });
+  };
   const auto parse_flag = [&](std::size_t column) { return row.parse_flag(column); };
   KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kBalance, account.balance, parse_amount));
   KESTREL_RETURN_IF_ERROR(read_limits(row, account.limits));
@@ -212,6 +220,7 @@ Result<> read_import_cells(const CsvRow& row, AccountRow& account) {
   KESTREL_RETURN_IF_ERROR(read_logins(row, account.logins));
   KESTREL_RETURN_IF_ERROR(
       read_optional_cell(row, kCancelOnDisconnect, account.cancel_on_disconnect, parse_flag));
+  KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kEngines, account.engines, parse_engines));
   if (account.firm_limit && !account.firm) {
     return row.make_cell_error(kFirmLimit, "the row has no firm");
   }

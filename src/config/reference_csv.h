@@ -39,6 +39,7 @@ struct AccountRow {
   std::optional<Money> firm_limit;
   std::vector<Binding> logins;
   std::optional<bool> cancel_on_disconnect;
+  std::optional<EngineMask> engines;
   // An import cannot set these controls.
   const char* kill_column = nullptr;  // The name of one that is true.
   std::string restricted_symbols;

@@ -56,6 +56,7 @@ enum class SectionTag : std::uint32_t {
   kBreakCounts = 150,         // Of an engine.
   kTradeBreaks = 151,         // Of the sequencer.
   kSequencedPrices = 160,     // Of the sequencer.
+  kEngineSets = 161,          // Of the sequencer.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -75,6 +76,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kBreakCounts:
     case SectionTag::kTradeBreaks:
     case SectionTag::kSequencedPrices:
+    case SectionTag::kEngineSets:
     case SectionTag::kFeed:
     case SectionTag::kBookJobs:
     case SectionTag::kExchangeState:

@@ -55,12 +55,25 @@ enum class RequestStatus : std::uint8_t {
   kLoginDeleted = 63,
   kUnknownMatch = 64,
   kAlreadyBroken = 65,
+  kUnknownEngine = 72,
   kAccountNotBound = 80,
   kOnlyAccountOfLogin = 81,
   kIndexesWouldChange = 82,
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.
+
+/// Includes the engines that are added later.
+inline constexpr EngineMask kAllEngines = ~EngineMask{0};
+
+[[nodiscard]] constexpr EngineMask make_engine_mask(EngineId engine_id) {
+  return EngineMask{1} << to_underlying(engine_id);
+}
+
+/// `engine_count` is in 1..kMaxEngineCount.
+[[nodiscard]] constexpr EngineMask select_first_engines(std::size_t engine_count) {
+  return kAllEngines >> (kMaxEngineCount - engine_count);
+}
 
 /// How long the outcome of a generated request id is kept at least.
 inline constexpr int kRequestLifetimeDays = 30;

@@ -102,6 +102,7 @@ enum class RejectReason : std::uint16_t {
   kCrossInProgress = 0x119,  // The instrument's auction is executing.
   kPositionLimit = 0x120,
   kFirmSuspended = 0x128,
+  kEngineNotAllowed = 0x130,  // The instrument's engine is outside the account's engine set.
 };
 
 [[nodiscard]] constexpr bool is_buy(Side side) { return side == Side::kBuy; }

@@ -72,7 +72,7 @@ struct AccountControl {
   std::uint64_t earlier_execution_count = 0;  // Before this trading day.
   MoneyCounter carried_counter;
   Flag cancel_on_disconnect = false;
-  std::uint8_t padding = 0;
+  Flag is_outside_set = false;  // This engine has left the account's set, and has no owner since.
   CompactRate refill_rate;
   std::uint32_t refill_time_ms = 0;  // See RateLimitUpdate. Log time, modulo 2^32; 0 for none.
 };
@@ -115,6 +115,9 @@ class EngineAccountTable {
     accounts_[index].epoch_tag = epoch;
     controls_[index].epoch = epoch;
     controls_[index].cancel_on_disconnect = cancel_on_disconnect;
+    if (owner != kNoGateway) {
+      controls_[index].is_outside_set = false;
+    }
   }
 
   /// The account has no resting order, so its buy counter is its executed buys less its sells.

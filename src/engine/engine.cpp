@@ -395,6 +395,9 @@ void Engine::refuse_stale_request(GatewayId gateway_id, const auto& request) {
 void Engine::apply_request(GatewayId gateway_id, AccountIndex account_index, const auto& request) {
   const Origin origin{gateway_id, account_index, accounts_[account_index]};
   if (!is_from_owner(origin, request)) [[unlikely]] {
+    if (accounts_.read_control(account_index).is_outside_set) {
+      return responses_.write_refusal(gateway_id, request, RejectReason::kEngineNotAllowed);
+    }
     return refuse_stale_request(gateway_id, request);
   }
   request_count_.add();
@@ -745,6 +748,11 @@ void Engine::apply_event(const StreamEvent& event) {
       return apply_control(event.get_body<PositionLimit>().account_id, event.sequence);
     case EventType::kInstrumentLimitsSet:
       return stamps_.on_control(event.get_body<InstrumentLimits>().instrument_id, event.sequence);
+    case EventType::kEngineSetChanged: {
+      const auto change = event.get_body<EngineSetChange>();
+      return fences_.remove_account(engine_id_, get_account_index(change.account_id),
+                                    change.void_epoch);
+    }
     case EventType::kFirmChanged:
       return;  // Its FirmControl messages have preceded it.
     case EventType::kTradeReport:
@@ -799,7 +807,7 @@ void Engine::on_command(const FirmControl& control) {
 
 void Engine::on_command(const EngineCommand& command) {
   const StreamEvent& event = command.event;
-  if (may_change_books(event.type)) {
+  if (may_change_books(event.type) || event.type == EventType::kEngineSetChanged) {
     jobs_.finish_all_jobs();
   } else if (reports_usage(event.type) &&
              jobs_.has_cancels(accounts_.find_index(event.account_id))) {

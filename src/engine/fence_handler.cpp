@@ -1,5 +1,7 @@
 #include "engine/fence_handler.h"
 
+#include "wire/engine_set_messages.h"
+
 namespace kestrel {
 
 FenceHandler::Terms FenceHandler::get_terms(const BookJobs::Fence& fence) {
@@ -34,6 +36,26 @@ void FenceHandler::kill_account(AccountIndex account_index, Epoch epoch) {
     complete_or_queue_fence(account_index,
                             {.request = {.is_kill = true, .epoch = epoch}, .expects_reply = false});
   }
+}
+
+// A later epoch has an owner here only if the engine has returned to the set.
+void FenceHandler::remove_account(EngineId engine_id, AccountIndex account_index,
+                                  Epoch void_epoch) {
+  if (void_epoch >= accounts_.read_control(account_index).epoch) {
+    accounts_.set_fence(account_index, void_epoch, kNoGateway, /*cancel_on_disconnect=*/false);
+  }
+  accounts_.get_control(account_index).is_outside_set =
+      accounts_.read_account(account_index).owner == kNoGateway;
+  const FenceReply reply = make_reply(account_index);
+  channels_.send_message(make_sequencer_node(),
+                         FinalCounters{.engine_id = engine_id,
+                                       .break_count = reply.break_count,
+                                       .account_id = reply.account_id,
+                                       .net_reserved = reply.net_reserved,
+                                       .execution_count = reply.execution_count,
+                                       .last_match_number = reply.last_match_number,
+                                       .buy_counter = reply.buy_counter,
+                                       .sell_counter = reply.sell_counter});
 }
 
 void FenceHandler::complete_or_queue_fence(AccountIndex account_index,

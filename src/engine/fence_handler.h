@@ -40,6 +40,9 @@ class FenceHandler {
   /// Does what apply_fence has left to follow the account's jobs.
   void complete_fence(AccountIndex account_index, const BookJobs::Fence& fence);
   void kill_account(AccountIndex account_index, Epoch epoch);
+  /// The market is closed, and the account has no job. From here on, no epoch through `void_epoch`
+  /// has an owner (P2).
+  void remove_account(EngineId engine_id, AccountIndex account_index, Epoch void_epoch);
   void cancel_on_disconnect(GatewayId gateway_id);
 
  private:

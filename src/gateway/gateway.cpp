@@ -296,18 +296,22 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
   if (delivery.is_reset) {
     spdlog::warn("the sequencer reset its channel");
     channel_reset_count_.add();
+    grant_scope_ = {};
     withdrawals_.on_sequencer_reset();
     ownership_.on_sequencer_reset();
     order_id_lookups_.on_sequencer_reset();
   }
   const auto handlers = boost::hana::overload(
+      [this](const EngineScope& scope) { grant_scope_.header = scope; },
+      [this](const FinalCounters& counters) { grant_scope_.counters.push_back(counters); },
       [this](const AcquireReply& reply) {
-        ownership_.on_acquire_reply(reply);
-        order_id_lookups_.on_acquire_reply(reply);
+        const gateway::GrantScope scope = std::exchange(grant_scope_, {});
+        ownership_.on_acquire_reply(reply, scope);
+        order_id_lookups_.on_acquire_reply(reply, scope.header);
       },
       [this](const ConditionalLoginReply& reply) {
         context_.day.on_day_age(reply.day_age, now_.monotonic);
-        ownership_.on_login_reply(reply);
+        ownership_.on_login_reply(reply, std::exchange(grant_scope_, {}));
       },
       [this](const WithdrawalRequest& request) { withdrawals_.on_request(request); },
       [this](const AdminReply& reply) { withdrawals_.on_reply(reply); },
@@ -350,6 +354,8 @@ void Gateway::on_control_event(const StreamEvent& event) {
       sessions_.on_credential_changed(event);
     } else if (event.type == EventType::kPositionLimitSet) {
       on_position_limit_set(event.get_body<PositionLimit>());
+    } else if (event.type == EventType::kEngineSetChanged) {
+      on_engine_set_changed(event.get_body<EngineSetChange>().account_id);
     } else {
       sessions_.on_reference_event(event);
     }
@@ -373,6 +379,13 @@ void Gateway::on_control_event(const StreamEvent& event) {
 void Gateway::on_position_limit_set(const PositionLimit& limit) {
   Account* const account = accounts_.find_current(limit.account_id);
   if (account != nullptr && !limit.is_removal() && account->lacks_position_check()) {
+    ownership_.reacquire_account(*account);
+  }
+}
+
+void Gateway::on_engine_set_changed(AccountId account_id) {
+  Account* const account = accounts_.find_current(account_id);
+  if (account != nullptr && account->is_epoch_void()) {
     ownership_.reacquire_account(*account);
   }
 }

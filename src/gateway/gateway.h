@@ -114,6 +114,7 @@ class Gateway final : public Node,
                          Sequence day_start) override;
   void apply_account_event(const StreamEvent& event);
   void on_control_event(const StreamEvent& event);
+  void on_engine_set_changed(AccountId account_id);
   void on_position_limit_set(const PositionLimit& limit);
   void on_market_changed(const StreamEvent& event);
 
@@ -134,6 +135,7 @@ class Gateway final : public Node,
   gateway::AccountContext context_;
   gateway::AccountTable accounts_;
   gateway::Ownership ownership_;
+  gateway::GrantScope grant_scope_;  // Of the sequencer's next reply.
   gateway::Reconciler reconciler_;
   gateway::UsageMonitor usage_monitor_{context_, accounts_};
   gateway::AccountQueries queries_;

@@ -4,6 +4,7 @@
 
 #include "wire/event_definitions.h"
 #include "wire/sequencer_messages.h"
+#include "wire/setting_link.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -13,6 +14,10 @@ using enum EventType;
 
 /// Where the sequencer's commands put an event.
 enum class EventPosition : std::uint8_t { kAlone, kFirst, kLast, kAny };
+
+bool is_batched_engine_set(const StreamEvent& event) {
+  return event.type == kEngineSetChanged && event.get_body<EngineSetChange>().is_batched;
+}
 
 EventPosition classify_event(const StreamEvent& event, const StreamEvent* previous_event) {
   switch (event.type) {
@@ -31,7 +36,10 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
                  ? EventPosition::kLast
                  : EventPosition::kAlone;
     case kSettingLinked:
-      return EventPosition::kFirst;
+      return is_batched_engine_set(resolve_setting_link(event)) ? EventPosition::kAny
+                                                                : EventPosition::kFirst;
+    case kEngineSetChanged:
+      return is_batched_engine_set(event) ? EventPosition::kAny : EventPosition::kLast;
     case kPositionLimitSet:
     case kNextBalanceSet:
       return previous_event != nullptr && previous_event->type == kSettingLinked

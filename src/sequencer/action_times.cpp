@@ -136,6 +136,8 @@ std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest&
     add_setting(0, 0);
   } else if (event.type == kNextBalanceSet) {
     add_setting(to_underlying(event.get_body<AccountAmount>().account_id), 0);
+  } else if (event.type == kEngineSetChanged) {
+    add_setting(to_underlying(event.get_body<EngineSetChange>().account_id), 0);
   } else if (event.type == kPositionLimitSet) {
     const auto limit = event.get_body<PositionLimit>();
     add_setting(XXH3_64bits_withSeed(limit.symbol.data(), limit.symbol.size(),

@@ -27,6 +27,9 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   if (event.type == kTradingAction) {
     return commit_trading_action(request, event);
   }
+  if (event.type == kEngineSetChanged) {
+    return commit_engine_set(request, event, state_.get_market());
+  }
   const std::uint8_t engine_count = state_.get_market().engine_count;
   if (event.type == kInstrumentChanged) {
     hand_over_instrument(event.get_body<Instrument>());
@@ -47,8 +50,7 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   publish_and_forward(request, event, is_forwarded ? select_engines(event) : 0);
   if (event.type == kMarketChanged) {
     market_sequence_ = event.sequence;
-    send_market_controls(select_engines(event) &
-                         ~(~EngineMask{0} >> (kMaxEngineCount - engine_count)));
+    send_market_controls(select_engines(event) & ~select_first_engines(engine_count));
   } else if (event.type == kAccountKilled) {
     on_kill_published(event);
   } else if (event.type == kCredentialChanged && !event.get_body<Credential>().is_enabled) {
@@ -118,6 +120,14 @@ void AdminActions::commit_break(CompletedRequest& request, const BreakReport& re
     publish_and_forward(request, event, select_engines(event));
     retained_credits_.measure_break(state_, event, select_engines(event));
   }
+}
+
+void AdminActions::commit_engine_set(CompletedRequest& request, StreamEvent event,
+                                     const MarketState& market) {
+  const EngineMask engines = engine_sets_.apply_change(
+      event.get_body<EngineSetChange>(), select_first_engines(market.engine_count), state_);
+  state_.publish_event(make_setting_link<EngineSetChange>(event));
+  publish_and_forward(request, event, engines);
 }
 
 // One event blocks the whole firm at every gateway. The controls stop what they approved before it.
@@ -258,7 +268,7 @@ bool AdminActions::apply_next_balance() {
 }
 
 // The market is closed: no order rests, and every trade of the previous day is in the stream.
-bool AdminActions::reset_for_new_day(std::size_t index) {
+bool AdminActions::reset_for_new_day(std::size_t index, const MarketState& market) {
   const LedgerStore& ledgers = state_.get_ledgers();
   if (index < ledgers.get_count()) {
     const AccountLedger ledger = ledgers.get_ledger(index);
@@ -270,6 +280,15 @@ bool AdminActions::reset_for_new_day(std::size_t index) {
   }
   const auto instruments = state_.get_reference_data().get_instruments();
   if (index - ledgers.get_count() >= instruments.size()) {
+    if (const std::size_t account_index = index - ledgers.get_count() - instruments.size();
+        account_index < ledgers.get_count() && state_.get_risk_settings().has_engine_sets()) {
+      if (const auto event =
+              make_narrowing_event(ledgers.get_ledger(account_index), state_.get_risk_settings())) {
+        CompletedRequest outcome;  // The open's reply awaits every engine.
+        commit_engine_set(outcome, *event, market);
+      }
+      return true;
+    }
     return apply_next_balance() || retained_credits_.release_next_credit(state_);
   }
   if (Instrument instrument = instruments[index - ledgers.get_count()];
@@ -342,6 +361,7 @@ void AdminActions::disable_accounts(CompletedRequest& request, const Username& u
 EngineMask AdminActions::select_engines(const StreamEvent& event) const {
   switch (get_event_traits(event.type).routing) {
     case EngineRouting::kNone:
+    case EngineRouting::kRemovedEngines:  // See commit_engine_set.
       return 0;
     case EngineRouting::kInstrumentEngine:
       return EngineMask{1} << to_underlying(event.get_body<Instrument>().engine_id);
@@ -352,13 +372,13 @@ EngineMask AdminActions::select_engines(const StreamEvent& event) const {
         return EngineMask{1} << to_underlying(scope.engine_id);
       }
       break;
-    case EngineRouting::kAllEngines:
+    case EngineRouting::kEveryEngine:
     case EngineRouting::kControl:
       break;
   }
   const MarketState market =
       event.type == kMarketChanged ? event.get_body<MarketState>() : state_.get_market();
-  return ~EngineMask{0} >> (kMaxEngineCount - market.engine_count);
+  return select_first_engines(market.engine_count);
 }
 
 }  // namespace kestrel

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sequencer/engine_commands.h"
+#include "sequencer/engine_sets.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/import_validation.h"
 #include "sequencer/pending_withdrawals.h"
@@ -37,9 +38,9 @@ class AdminActions {
   void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
   /// Publishes both events of the break, and records them in `request`.
   void commit_break(CompletedRequest& request, const BreakReport& report);
-  /// Prepares one account, instrument or balance for a market open. Returns false, and does
+  /// Prepares one account, instrument or balance for the open of `market`. Returns false, and does
   /// nothing, if `index` is past the last.
-  [[nodiscard]] bool reset_for_new_day(std::size_t index);
+  [[nodiscard]] bool reset_for_new_day(std::size_t index, const MarketState& market);
   /// Returns the events that the confirmation has published: a closed market and confirmed kills of
   /// accounts. Sends no reply.
   [[nodiscard]] std::vector<StreamEvent> on_command_applied(NodeId engine, Sequence sequence);
@@ -56,6 +57,9 @@ class AdminActions {
   /// They have a checkpoint section of their own.
   [[nodiscard]] RetainedCredits& get_retained_credits() { return retained_credits_; }
   [[nodiscard]] const RetainedCredits& get_retained_credits() const { return retained_credits_; }
+  /// Likewise.
+  [[nodiscard]] EngineSets& get_engine_sets() { return engine_sets_; }
+  [[nodiscard]] const EngineSets& get_engine_sets() const { return engine_sets_; }
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
@@ -74,6 +78,7 @@ class AdminActions {
   void hand_over_instrument(const Instrument& instrument);
   void send_market_controls(EngineMask engines);
   void on_kill_published(const StreamEvent& event);
+  void commit_engine_set(CompletedRequest& request, StreamEvent event, const MarketState& market);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);
   void free_credit(CompletedRequest& request, AccountId account_id);
   void confirm_firm_kill(FirmId firm_id);
@@ -90,6 +95,7 @@ class AdminActions {
   Sequence kill_sequence_{};               // Of the newest kill of any account or firm.
   std::deque<PendingKill> pending_kills_;  // Those that lack a confirmation, oldest first.
   RetainedCredits retained_credits_;
+  EngineSets engine_sets_;
 };
 
 }  // namespace kestrel

@@ -176,7 +176,8 @@ std::vector<KillAuditRow> AdminProcessor::list_kill_audit_rows(AuditRowKey first
 }
 
 std::size_t AdminProcessor::get_state_size() const {
-  std::size_t size = request_log_.get_state_size() + kill_audit_rows_.get_state_size();
+  std::size_t size = request_log_.get_state_size() + kill_audit_rows_.get_state_size() +
+                     actions_.get_engine_sets().get_state_size();
   for (const auto& [peer, batch] : batches_) {
     size += batch.size() * sizeof(AdminRequest);
   }
@@ -196,6 +197,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kTradeBreaks, breaks_);
   save_optional_section(checkpoint, SectionTag::kUsageMeasurements,
                         actions_.get_retained_credits());
+  save_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -211,6 +213,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kTradeBreaks, breaks_);
   load_optional_section(checkpoint, SectionTag::kUsageMeasurements,
                         actions_.get_retained_credits());
+  load_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
 }
 
 void AdminProcessor::hash_part(std::size_t index) {
@@ -352,7 +355,7 @@ void AdminProcessor::prepare_market_open(std::size_t index) {
       ledgers.get_ledger(index).filled != Money{}) {
     return complete_active_request(kRepeatedDayStart);
   }
-  if (!actions_.reset_for_new_day(index)) {
+  if (!actions_.reset_for_new_day(index, active_->market_open.get_body<MarketState>())) {
     breaks_.start_day();
     actions_.commit_event(active_->outcome, active_->market_open);
     complete_active_request(kOk);
@@ -453,7 +456,7 @@ void AdminProcessor::record_ordered_action() {
   if ((event.type == EventType::kAccountKilled &&
        state_.find_ledger(event.account_id)->is_kill_pending) ||
       (event.type == EventType::kMarketChanged && !is_market_open(event))) {
-    active_->outcome.engine_mask = EngineCommands::kAllEngines;  // As its completion requires.
+    active_->outcome.engine_mask = kAllEngines;  // As its completion requires.
     awaited_bounds_.add_request(event.account_id, active_->outcome);
   }
 }

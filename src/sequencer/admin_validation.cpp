@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sequencer/engine_sets.h"
 #include "sequencer/operator_validation.h"
 #include "sequencer/risk_validation.h"
 #include "sequencer/trading_validation.h"
@@ -109,6 +110,7 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
+    case EventType::kEngineSetChanged:
       break;
   }
   return kInvalidArgument;
@@ -317,6 +319,8 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return complete_rules_change(event, state);
     case EventType::kOperatorChanged:
       return complete_operator_change(event, request, state);
+    case EventType::kEngineSetChanged:
+      return complete_engine_set(event, state);
     case EventType::kBreakOrdered:
       return check_break_order(event.get_body<BreakOrder>(), state);
     case EventType::kInstrumentStatus:

@@ -12,9 +12,6 @@ namespace kestrel {
 /// its events.
 class EngineCommands {
  public:
-  /// As an outcome's `engine_mask`, it includes the engines that are added before its reply.
-  static constexpr EngineMask kAllEngines = ~EngineMask{0};
-
   explicit EngineCommands(ChannelTable& channels) : channels_{channels} {}
 
   /// `event` is published.

@@ -48,6 +48,11 @@ void ExchangeState::copy_subjects(const ExchangeState& source, const AdminReques
       apply_reference_event(make_event(EventType::kInstrumentStatus, kNoAccount,
                                        data.get_trading_data().get_status(instrument->id)));
     }
+  } else if (event.type == EventType::kEngineSetChanged) {
+    const AccountId account_id = event.get_body<EngineSetChange>().account_id;
+    copy_ledger(source, account_id);
+    apply_reference_event(make_event(EventType::kEngineSetChanged, kNoAccount,
+                                     source.get_risk_settings().get_engine_set(account_id)));
   } else if (event.type == EventType::kAccountBound) {
     copy_login(source, event.get_body<AccountBinding>().username);
     copy_ledger(source, event.get_body<AccountBinding>().account_id);

@@ -52,7 +52,7 @@ class ExchangeState {
   void publish_reports(EventSpan reports) { sink_(reports); }
 
   /// Adds the operator, accounts and login of `source` that `request` names, unless this state has
-  /// them, and the status of its instrument.
+  /// them, the status of its instrument, and the engine set that it changes.
   void copy_subjects(const ExchangeState& source, const AdminRequest& request);
 
   [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const {

@@ -80,6 +80,16 @@ StepResult plan_mode(StreamEvent event, const AccountLedger& ledger, const Excha
   return ImportStep{event, mode != ledger.limits.exposure_mode};
 }
 
+StepResult plan_engine_set(const AdminRequest& request, const ExchangeState& state) {
+  return validate_admin_request(request, state).map([&](StreamEvent event) {
+    auto change = event.get_body<EngineSetChange>();
+    const EngineSetChange current = state.get_risk_settings().get_engine_set(change.account_id);
+    change.is_batched = true;
+    event.set_body(change);
+    return ImportStep{event, change.next_engines != current.next_engines};
+  });
+}
+
 StepResult plan_login(AdminRequest request, const ExchangeState& state) {
   const Login* const login =
       state.get_reference_data().find_login(request.event.get_body<Credential>().username);
@@ -160,6 +170,9 @@ StepResult plan_import_step(const AdminRequest& request, const ExchangeState& st
   }
   if (request.event.type == EventType::kCredentialChanged) {
     return plan_login(request, state);
+  }
+  if (request.event.type == EventType::kEngineSetChanged) {
+    return plan_engine_set(request, state);
   }
   return request.event.type == EventType::kAccountBound ? plan_binding(request, state)
                                                         : plan_account_step(request, state);

@@ -12,7 +12,8 @@
 //   kAccountCreated     The account has the balance. If it is new, it is in the named firm.
 //   kFirmAssigned       The account is in the firm. Linked accounts do not follow.
 //   kCredentialChanged  The login exists. If it is not new, it keeps the kept fields.
-//   kExposureModeSet, kLimitsChanged and kAccountBound are as in a single request.
+//   kExposureModeSet, kLimitsChanged, kEngineSetChanged and kAccountBound are as in a single
+//   request.
 
 namespace kestrel {
 

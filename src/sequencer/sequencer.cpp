@@ -140,8 +140,14 @@ void Sequencer::dispatch_message(NodeId peer, Bytes message) {
                  get_message_type(message));
 }
 
+void Sequencer::send_grant_reply(NodeId gateway, AccountId account_id, const auto& reply) {
+  admin_.get_engine_sets().send_scope(gateway, account_id, state_, channels_);
+  channels_.send_message(gateway, reply);
+}
+
 void Sequencer::on_message(NodeId gateway, const AcquireRequest& request) {
-  channels_.send_message(gateway, grants_.decide_acquire(GatewayId{gateway.index}, request));
+  send_grant_reply(gateway, request.account_id,
+                   grants_.decide_acquire(GatewayId{gateway.index}, request));
 }
 
 void Sequencer::on_message(NodeId gateway, const ConditionalLoginRequest& request) {
@@ -149,11 +155,12 @@ void Sequencer::on_message(NodeId gateway, const ConditionalLoginRequest& reques
   reply.day_age = {.day_number = state_.get_market().day_number,
                    .min_age = day_clock_.compute_age(command_time_.log),
                    .entry_time = command_time_.wall};
-  channels_.send_message(gateway, reply);
+  send_grant_reply(gateway, request.account_id, reply);
 }
 
 void Sequencer::on_message(NodeId gateway, const RenewalRequest& request) {
-  channels_.send_message(gateway, grants_.decide_renewal(GatewayId{gateway.index}, request));
+  send_grant_reply(gateway, request.account_id,
+                   grants_.decide_renewal(GatewayId{gateway.index}, request));
 }
 
 void Sequencer::on_message(NodeId gateway, const LoginAcquireRequest& request) {

@@ -56,8 +56,12 @@ class Sequencer final : public Service {
   void on_message(NodeId engine, const CommandApplied& confirmation);
   void on_message(NodeId engine, const StatusReport& report);
   void on_message(NodeId engine, const UsageReport& report);
+  void on_message(NodeId /*engine*/, const FinalCounters& counters) {
+    admin_.get_engine_sets().on_final_counters(counters);
+  }
   void on_message(NodeId /*engine*/, const BreakReport& report) { admin_.on_break_report(report); }
   void on_message(NodeId /*engine*/, const Trade& trade) { apply_trades(to_bytes(trade)); }
+  void send_grant_reply(NodeId gateway, AccountId account_id, const auto& reply);
   /// Returns the size of the trades at the start of `messages`.
   std::size_t apply_trades(Bytes messages);
   void on_trade(const Trade& trade);

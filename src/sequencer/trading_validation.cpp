@@ -68,13 +68,19 @@ RequestStatus check_break_order(const BreakOrder& order, const ExchangeState& st
   if (!state.find_ledger(order.buyer.account_id) || !state.find_ledger(order.seller.account_id)) {
     return kUnknownAccount;
   }
+  // A break must not change FinalCounters. No true match of the day is outside either set.
+  const EngineId engine_id = get_engine_id(order.match_number);
+  const RiskSettings& settings = state.get_risk_settings();
+  if (to_underlying(engine_id) >= state.get_market().engine_count ||
+      (settings.get_engine_set(order.buyer.account_id).engines &
+       settings.get_engine_set(order.seller.account_id).engines & make_engine_mask(engine_id)) ==
+          0) {
+    return kInvalidArgument;
+  }
   const Instrument* const instrument =
       state.get_reference_data().find_instrument(order.instrument_id);
   // After the close, the instrument may have left the engine of the match.
-  return instrument != nullptr &&
-                 to_underlying(get_engine_id(order.match_number)) <
-                     state.get_market().engine_count &&
-                 order.quantity <= kMaxQuantity && order.price <= kMaxPrice &&
+  return instrument != nullptr && order.quantity <= kMaxQuantity && order.price <= kMaxPrice &&
                  !is_buy(order.sell_side)
              ? kOk
              : kInvalidArgument;

@@ -96,6 +96,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kBreakOrdered:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
+    case EventType::kEngineSetChanged:
       break;
   }
 }

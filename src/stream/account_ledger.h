@@ -61,6 +61,11 @@ struct AccountLedger {
 };
 static_assert(WireValue<AccountLedger> && offsetof(AccountLedger, epoch) == 64);
 
+/// Returns whether no grant or kill of its generation precedes `epoch`.
+[[nodiscard]] constexpr bool is_initial_epoch(Epoch epoch) {
+  return to_underlying(epoch) % get_generation_base(1) == 1;
+}
+
 /// Returns the ledger before the account's first event. For an account that kAccountCreated is
 /// about to create, only `account.id` is set.
 [[nodiscard]] AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation);

@@ -35,6 +35,8 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kNextBalanceSet:
     case EventType::kCreditRetained:
       return {event.type, {}, to_underlying(event.get_body<AccountAmount>().account_id)};
+    case EventType::kEngineSetChanged:
+      return {event.type, {}, to_underlying(event.get_body<EngineSetChange>().account_id)};
     case EventType::kTradingAction:
       return {event.type, {}, sets_market_halt(event.get_body<TradingAction>())};
     case EventType::kInstrumentStatus:
@@ -107,6 +109,7 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     case EventType::kNextBalanceSet:
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
+    case EventType::kEngineSetChanged:
       risk_settings_.apply_event(event);
       break;
     case EventType::kTradingAction:

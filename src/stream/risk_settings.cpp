@@ -41,6 +41,9 @@ void RiskSettings::apply_event(const StreamEvent& event) {
     set_amount(next_balances_, event.get_body<AccountAmount>());
   } else if (event.type == EventType::kCreditRetained) {
     set_amount(retained_credits_, event.get_body<AccountAmount>());
+  } else if (event.type == EventType::kEngineSetChanged) {
+    const auto change = event.get_body<EngineSetChange>();
+    engine_sets_[change.account_id] = change;
   }
 }
 
@@ -61,6 +64,11 @@ std::vector<GenesisEvent> RiskSettings::list_genesis_events() const {
        std::map(position_limits_.begin(), position_limits_.end())) {
     for (const PositionLimit& limit : limits) {
       add_event(EventType::kPositionLimitSet, limit);
+    }
+  }
+  for (const auto& [account_id, change] : std::map(engine_sets_.begin(), engine_sets_.end())) {
+    if (change.next_engines != kAllEngines) {
+      add_event(EventType::kEngineSetChanged, change);
     }
   }
   for (const auto& [account_id, amount] : next_balances_) {
@@ -104,6 +112,11 @@ std::vector<PositionLimit> RiskSettings::list_position_limits(AccountId account_
     return {};
   }
   return {entry->second.begin(), entry->second.end()};
+}
+
+EngineSetChange RiskSettings::get_engine_set(AccountId account_id) const {
+  const auto entry = engine_sets_.find(account_id);
+  return entry == engine_sets_.end() ? EngineSetChange{.account_id = account_id} : entry->second;
 }
 
 std::optional<Money> RiskSettings::find_next_balance(AccountId account_id) const {

@@ -12,7 +12,8 @@
 namespace kestrel {
 
 /// The part of the reference data that limits trading and has no room in a ledger or an instrument:
-/// firms, position limits, instrument limits and the credit that a balance does not show.
+/// firms, position limits, instrument limits, engine sets and the credit that a balance does not
+/// show.
 class RiskSettings {
  public:
   using AmountMap = std::map<AccountId, Money>;
@@ -44,6 +45,10 @@ class RiskSettings {
                                                          InstrumentId instrument_id) const;
   [[nodiscard]] std::vector<PositionLimit> list_position_limits(AccountId account_id) const;
 
+  /// Returns false unless some account has ever had an engine set.
+  [[nodiscard]] bool has_engine_sets() const { return !engine_sets_.empty(); }
+  [[nodiscard]] EngineSetChange get_engine_set(AccountId account_id) const;
+
   [[nodiscard]] const AmountMap& get_next_balances() const { return next_balances_; }
   [[nodiscard]] const AmountMap& get_retained_credits() const { return retained_credits_; }
   [[nodiscard]] std::optional<Money> find_next_balance(AccountId account_id) const;
@@ -67,6 +72,8 @@ class RiskSettings {
   /// No list is empty. Each ascends by instrument, so a limit of all instruments is last.
   boost::unordered_flat_map<AccountId, boost::container::small_vector<PositionLimit, 1>>
       position_limits_;
+  /// A set of all engines stays, for its `void_epoch`.
+  boost::unordered_flat_map<AccountId, EngineSetChange> engine_sets_;
   AmountMap next_balances_;
   AmountMap retained_credits_;
 };

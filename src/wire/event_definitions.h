@@ -23,9 +23,10 @@ enum class EventScope : std::uint8_t {
 enum class EngineRouting : std::uint8_t {
   kNone,
   kInstrumentEngine,
-  kScopeEngines,  // Those of the TradingScope with which the body starts.
-  kMatchEngine,   // That of the MatchNumber with which the body starts.
-  kAllEngines,
+  kScopeEngines,    // Those of the TradingScope with which the body starts.
+  kMatchEngine,     // That of the MatchNumber with which the body starts.
+  kRemovedEngines,  // Those that it removes from an account's engine set.
+  kEveryEngine,
   kControl,  // All engines. It invalidates the account's earlier approvals and withdrawal
              // decisions.
 };
@@ -75,12 +76,12 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
           EventDefinition<SymbolRestriction>{{"symbol_restricted", kAccount, kControl, kAdmin}});
     case EventType::kAccountKilled:
       return visitor(
-          EventDefinition<EpochChange>{{"account_killed", kAccount, kAllEngines, kAdmin}});
+          EventDefinition<EpochChange>{{"account_killed", kAccount, kEveryEngine, kAdmin}});
     case EventType::kAccountReinstated:
       return visitor(EventDefinition<NoBody>{{"account_reinstated", kAccount, kNone, kAdmin}});
     case EventType::kMassCancelOrdered:
-      return visitor(
-          EventDefinition<MassCancelOrder>{{"mass_cancel_ordered", kAccount, kAllEngines, kAdmin}});
+      return visitor(EventDefinition<MassCancelOrder>{
+          {"mass_cancel_ordered", kAccount, kEveryEngine, kAdmin}});
     case EventType::kFilledReset:
       return visitor(EventDefinition<FilledReset>{{"filled_reset", kAccount, kNone, kSequencer}});
     case EventType::kKillConfirmed:
@@ -92,13 +93,13 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
           {"instrument_changed", kReference, kInstrumentEngine, kAdminBatch}});
     case EventType::kCredentialChanged:
       return visitor(EventDefinition<Credential>{
-          {"credential_changed", kReference, kAllEngines, kAdminBatch}});
+          {"credential_changed", kReference, kEveryEngine, kAdminBatch}});
     case EventType::kAccountBound:
       return visitor(
           EventDefinition<AccountBinding>{{"account_bound", kReference, kNone, kAdminBatch}});
     case EventType::kMarketChanged:
       return visitor(
-          EventDefinition<MarketState>{{"market_changed", kReference, kAllEngines, kAdmin}});
+          EventDefinition<MarketState>{{"market_changed", kReference, kEveryEngine, kAdmin}});
     case EventType::kTradingAction:
       return visitor(
           EventDefinition<TradingAction>{{"trading_action", kReference, kScopeEngines, kAdmin}});
@@ -120,16 +121,16 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
       return visitor(EventDefinition<SettingLink>{{"setting_linked", kAccount, kNone, kSequencer}});
     case EventType::kPositionLimitSet:
       return visitor(
-          EventDefinition<PositionLimit>{{"position_limit_set", kReference, kAllEngines, kAdmin}});
+          EventDefinition<PositionLimit>{{"position_limit_set", kReference, kEveryEngine, kAdmin}});
     case EventType::kInstrumentLimitsSet:
       return visitor(EventDefinition<InstrumentLimits>{
-          {"instrument_limits_set", kReference, kAllEngines, kAdmin}});
+          {"instrument_limits_set", kReference, kEveryEngine, kAdmin}});
     case EventType::kNextBalanceSet:
       return visitor(
           EventDefinition<AccountAmount>{{"next_balance_set", kReference, kNone, kAdmin}});
     case EventType::kFirmChanged:
       return visitor(
-          EventDefinition<FirmChange>{{"firm_changed", kReference, kAllEngines, kAdmin}});
+          EventDefinition<FirmChange>{{"firm_changed", kReference, kEveryEngine, kAdmin}});
     case EventType::kBreakOrdered:
       return visitor(
           EventDefinition<BreakOrder>{{"break_ordered", kReference, kMatchEngine, kAdmin}});
@@ -140,6 +141,9 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
           EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});
     case EventType::kOperatorChanged:
       return visitor(EventDefinition<Operator>{{"operator_changed", kReference, kNone, kAdmin}});
+    case EventType::kEngineSetChanged:
+      return visitor(EventDefinition<EngineSetChange>{
+          {"engine_set_changed", kReference, kRemovedEngines, kAdmin}});
   }
   return visitor(EventDefinition<NoBody>{});
 }

@@ -4,6 +4,7 @@
 
 #include "core/node_id.h"
 #include "wire/admin_messages.h"
+#include "wire/engine_set_messages.h"
 #include "wire/event_definitions.h"
 #include "wire/legacy_login_messages.h"
 #include "wire/login_messages.h"
@@ -44,7 +45,7 @@ using GatewayToEngine =
 using SequencerToEngine = MessageList<EngineCommand, FirmControl, InstrumentHandover>;
 
 using EngineToSequencer =
-    MessageList<Trade, CommandApplied, StatusReport, UsageReport, BreakReport>;
+    MessageList<Trade, CommandApplied, StatusReport, UsageReport, BreakReport, FinalCounters>;
 using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;
@@ -55,7 +56,7 @@ using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryS
                                     CredentialReply, OrderIdReply, SupersededOrderResponse,
                                     PagedFenceReply, RestatementEnd, BrokenExecution>;
 using SequencerToGateway = MessageList<ConditionalLoginReply, AcquireReply, TokenAcquireReply,
-                                       WithdrawalRequest, AdminReply>;
+                                       WithdrawalRequest, AdminReply, EngineScope, FinalCounters>;
 using SequencerToAdmin = MessageList<AdminReply, ActionTimeReply, ImportFinding>;
 
 /// Returns the messages that a group of the role `receiver` takes from `sender`.

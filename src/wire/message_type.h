@@ -81,6 +81,8 @@ enum class MessageType : std::uint8_t {
   kBrokenExecution = 97,      // Engine to gateway.
   kOrderLabel = 102,          // Gateway to engine.
   kInstrumentHandover = 104,  // Sequencer to engine.
+  kFinalCounters = 105,       // Engine to sequencer, and sequencer to gateway.
+  kEngineScope = 106,         // Sequencer to gateway.
 };
 
 /// Indexed by MessageType; 0 for a type that is not in the set.

@@ -196,8 +196,8 @@ struct FenceRequest {
   MessageType type = MessageType::kFenceRequest;
   Flag cancel_on_disconnect = false;  // Cancel the account's orders if this gateway is silent.
   Flag is_sessionless = false;  // The account was acquired for a withdrawal: restate no order.
-  /// `epoch` is that of a committed kill. The engine applies the kill if it has yet to, and replies
-  /// without making the sender the owner.
+  /// `epoch` is that of a committed kill, or the engine is leaving the account's set. The engine
+  /// cancels any order of the account, and replies without making the sender the owner.
   Flag is_kill = false;
   AccountId account_id{};
   Epoch epoch{};

@@ -158,6 +158,8 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "open_order_limit";
     case RejectReason::kPositionLimit:
       return "position_limit";
+    case RejectReason::kEngineNotAllowed:
+      return "engine_not_allowed";
     case RejectReason::kFirmSuspended:
       return "firm_suspended";
     case RejectReason::kInvalidTick:

@@ -109,6 +109,8 @@ const char* describe_status(RequestStatus status) {
       return "the login does not have the account";
     case RequestStatus::kOnlyAccountOfLogin:
       return "it is the login's only account; run `login delete` instead";
+    case RequestStatus::kUnknownEngine:
+      return "the market has no such engine; an added engine joins at the next start of a day";
     case RequestStatus::kIndexesWouldChange:
       return "each later account's UserRefIdx would decrease by 1; pass --renumber to accept that";
     case RequestStatus::kUnknownOperator:

@@ -48,6 +48,7 @@ enum class EventType : std::uint8_t {
   kCreditRetained = 89,
   kOperatorChanged = 90,
   kBreakOrdered = 104,  // Both kTradeBroken events follow once the engine has applied it.
+  kEngineSetChanged = 108,
 };
 
 struct TradeReport {
@@ -160,6 +161,18 @@ struct AccountAmount {
   Flag has_amount = true;  // False removes the account's amount.
   std::array<std::uint8_t, 3> padding{};
   Money amount;
+};
+
+/// The engines at which an account may trade, and so the only ones that its logins fence. A request
+/// has only `account_id` and `next_engines`.
+struct EngineSetChange {
+  AccountId account_id{};
+  Flag is_batched = false;  // A journal's tail applies it only with the rest of its import or open.
+  std::array<std::uint8_t, 3> padding{};
+  EngineMask engines = kAllEngines;
+  EngineMask next_engines = kAllEngines;  // From the next market open. A subset of `engines`.
+  /// The account's epoch when `engines` last changed. A gateway approves nothing more under it.
+  Epoch void_epoch{};
 };
 
 enum class FirmAction : std::uint8_t {

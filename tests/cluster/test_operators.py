@@ -23,13 +23,15 @@ PERMISSIONS = {
         "account unrestrict", "account kill", "account reinstate", "account cancel-orders",
         "firm set-limit", "firm set-warning", "firm move-credit", "firm suspend", "firm kill",
         "firm reinstate"},
-    ("risk", False): {"instrument set-limits", "instrument halt", "market halt"},
+    ("risk", False): {"instrument set-limits", "instrument halt", "market halt",
+                      "account set-engines"},
     ("admin", True): {"login update", "login reset-password", "login bind", "login unbind",
                       "login delete", "operator revoke", "operator list"},
 }
 # Valid values for the required parameters that name no subject.
 OTHER_VALUES = {"amount": "1", "mode": "net", "symbol": "SYM000", "limit": 100, "percent": 50,
-                "max_long": 5, "max_order_quantity": 5, "enabled": "false", "day_number": 1}
+                "max_long": 5, "max_order_quantity": 5, "enabled": "false", "day_number": 1,
+                "engines": "all"}
 OWN_SUBJECTS = {"account_id": 1, "to_account_id": 2, "account_ids": 2, "username": "U00001",
                 "name": "OWN", "firm": "OWN"}
 RIVAL_SUBJECTS = {"account_id": 77001, "to_account_id": 77002, "account_ids": 77002,

@@ -45,6 +45,10 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
     actions_.insert(actions_.end(), 3, &Administrator::set_trading_rules);
   }
   actions_.insert(actions_.end(), scenario_.has_breaks ? 16 : 0, &Administrator::break_trade);
+  if (scenario_.has_engine_sets) {
+    actions_.insert(actions_.end(), 20, &Administrator::set_engines);
+    actions_.insert(actions_.end(), 5, &Administrator::close_market);
+  }
 }
 
 void Administrator::schedule_actions(Duration end_time) {
@@ -336,6 +340,18 @@ void Administrator::set_position_limit() {
                             .max_long = random_.draw_value({3U, 12U, PositionLimit::kUnlimited}),
                             .max_short = random_.draw_value({0U, 8U})};
   client_.submit_event(kPositionLimitSet, kNoAccount, limit);
+}
+
+void Administrator::set_engines() {
+  const auto draw_engine = [&] {
+    return make_engine_mask(
+        static_cast<EngineId>(random_.draw_below(scenario_.config.engine_count)));
+  };
+  const EngineMask engine = draw_engine();
+  const EngineSetChange change{
+      .account_id = draw_account_id(),
+      .next_engines = random_.draw_value({engine, engine, engine | draw_engine(), kAllEngines})};
+  client_.submit_event(kEngineSetChanged, kNoAccount, change);
 }
 
 void Administrator::set_instrument_limits() {

@@ -48,6 +48,7 @@ class Administrator {
   void set_balance();
   void set_mode();
   void set_position_limit();
+  void set_engines();
   void set_instrument_limits();
   void move_credit();
   void change_firm();

@@ -165,9 +165,18 @@ void GroundTruth::check_single_owner(AccountId account_id, Epoch epoch, GatewayI
                              gateway_id, account_id, epoch);
   // Fences only rise, so this also proves that no spend of a lower epoch can commit later.
   for (std::size_t index = 0; index < command_sequences.size(); ++index) {
-    const Epoch fence_epoch = account.fence_epochs[static_cast<EngineId>(index)];
+    const auto engine_id = static_cast<EngineId>(index);
+    const Epoch fence_epoch = account.fence_epochs[engine_id];
+    const auto is_rejected = [&](const auto& grant) {
+      const auto& [granted_epoch, engines] = grant;
+      return granted_epoch > epoch || (engines & make_engine_mask(engine_id)) == 0 ||
+             (granted_epoch < epoch &&
+              (granted_epoch < fence_epoch || granted_epoch <= account.void_epochs[engine_id]));
+    };
+    // An engine outside the epoch's set gets no fence, but must reject every earlier epoch too.
     environment.checks.require(
-        fence_epoch >= epoch, Check::kSingleOwner,
+        fence_epoch >= epoch || std::ranges::all_of(account.granted_engines, is_rejected),
+        Check::kSingleOwner,
         "account {} spent under epoch {} while engine {} still accepts epoch {}", account_id, epoch,
         index, fence_epoch);
   }

@@ -91,6 +91,7 @@ struct TrueLedger {
   FirmId firm_id = kDefaultFirm;
   // An event of the reference data that changes one of these counts as the account's.
   bool is_firm_blocked = false;
+  EngineMask engines = kAllEngines;
   std::map<InstrumentId, PositionLimit> position_limits;
   std::map<InstrumentId, InstrumentLimits> instrument_limits;
 
@@ -150,11 +151,13 @@ struct TrueAccount {
   std::int64_t net_executed_value = 0;  // The buys less the sells in `executed_value`.
   std::vector<ExposureSample> exposure_samples{ExposureSample{}};
   std::map<EngineId, Epoch> fence_epochs;
+  std::map<EngineId, Epoch> void_epochs;  // No epoch through it has an owner at the engine.
 
   // From the stream.
   std::vector<TrueLedger> ledgers{TrueLedger{}};
   std::map<Epoch, GatewayId> owners;
-  Sequence kill_sequence{};  // Of the event that last set `is_killed`.
+  std::map<Epoch, EngineMask> granted_engines;  // The engine set at each grant.
+  Sequence kill_sequence{};                     // Of the event that last set `is_killed`.
   std::int64_t retained_credit = 0;
   std::optional<std::int64_t> next_balance;
 };

@@ -99,6 +99,9 @@ void LimitChecker::check_approval(const Decision& decision, Epoch epoch) {
 }
 
 void LimitChecker::check_reject(const Decision& decision, RejectReason reason) const {
+  if (reason == kEngineNotAllowed) {
+    return check_engine_reject(decision);
+  }
   if (reason != kMessageRateLimit && reason != kPositionLimit &&
       std::ranges::count(kOrderLimits, reason) == 0) {
     return;
@@ -113,6 +116,19 @@ void LimitChecker::check_reject(const Decision& decision, RejectReason reason) c
       decision.quantity, decision.price, ouch::get_reject_reason_name(reason), decision.account_id,
       decision.min_sequence, decision.max_sequence);
   ++truth_.environment.coverage["sim_limit_rejects_checked"];
+}
+
+// An engine can apply a removal before the gateway does.
+void LimitChecker::check_engine_reject(Decision decision) const {
+  decision.max_sequence = std::max(decision.max_sequence, truth_.committed_sequence);
+  const auto ledgers = get_ledgers(decision);
+  truth_.environment.checks.require(
+      ledgers.empty() ||
+          std::ranges::any_of(
+              ledgers, [](const TrueLedger& ledger) { return ledger.engines != kAllEngines; }),
+      Check::kAccountLimit,
+      "account {} got engine_not_allowed, but has had all engines since sequence {}",
+      decision.account_id, decision.min_sequence);
 }
 
 std::span<const TrueLedger> LimitChecker::get_ledgers(const Decision& decision) const {

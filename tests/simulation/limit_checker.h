@@ -46,6 +46,7 @@ class LimitChecker {
   };
 
   /// Returns no ledgers if the ground truth does not yet reach `decision.max_sequence`.
+  void check_engine_reject(Decision decision) const;
   [[nodiscard]] std::span<const TrueLedger> get_ledgers(const Decision& decision) const;
   [[nodiscard]] std::size_t count_open_orders(AccountId account_id, Epoch epoch) const;
   /// Returns one second divided by the highest message rate of the decision's ledgers.

@@ -41,6 +41,7 @@ class LivenessCheck {
     KESTREL_RETURN_IF_ERROR(wait_until_converged("finish the requests"));
     KESTREL_RETURN_IF_ERROR(cancel_all_orders());
     KESTREL_RETURN_IF_ERROR(restore_gross_balances());
+    KESTREL_RETURN_IF_ERROR(restore_engine_sets());
     KESTREL_RETURN_IF_ERROR(set_available_balances(2 * kMidPrice));
     KESTREL_RETURN_IF_ERROR(trade_available_balances());
     cluster_.history.drain_logs();
@@ -162,6 +163,18 @@ class LivenessCheck {
       }
     }
     return wait_until_converged("restore gross balances");
+  }
+
+  /// It follows the first exact balances, so that those are checked under the narrow sets too.
+  Result<> restore_engine_sets() {
+    if (!cluster_.environment.scenario.has_engine_sets) {
+      return {};
+    }
+    for (const auto& [account_id, account] : cluster_.truth.accounts) {
+      cluster_.admin.submit_event(EventType::kEngineSetChanged, kNoAccount,
+                                  EngineSetChange{.account_id = account_id});
+    }
+    return wait_until_converged("restore the engine sets");
   }
 
   Result<> set_available_balances(std::int64_t amount) {

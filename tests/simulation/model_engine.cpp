@@ -80,7 +80,10 @@ void ModelEngine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
   const Fence& previous = fences_[request.account_id];
   if (request.is_kill) {
     if (request.epoch > previous.epoch) {
-      ++truth_.environment.coverage["sim_kills_applied_by_fences"];
+      const bool is_granted =
+          truth_.accounts[request.account_id].granted_engines.contains(request.epoch);
+      ++truth_.environment
+            .coverage[is_granted ? "sim_fences_at_leaving_engines" : "sim_kills_applied_by_fences"];
       cancel_account_orders(request.account_id, kNoInstrument);
     }
     return raise_fence(request.account_id, {request.epoch});
@@ -203,6 +206,9 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request, Quantity mi
   checks.require(!truth_.closed_orders.contains(terms.client_order_id), Check::kProtocol,
                  "order {} of account {} was accepted after it was reported as not live",
                  terms.order_id, terms.account_id);
+  checks.require((account.get_ledger().engines & make_engine_mask(engine_id_)) != 0,
+                 Check::kAccountLimit, "engine {} accepted order {} of account {}, outside its set",
+                 engine_id_, terms.order_id, terms.account_id);
   truth_.controls.check_acceptance(terms);
   truth_.check_single_owner(terms.account_id, fences_[terms.account_id].epoch,
                             fences_[terms.account_id].owner);
@@ -312,6 +318,8 @@ void ModelEngine::on_command(const StreamEvent& event) {
   } else if (event.type == EventType::kAccountKilled) {
     cancel_account_orders(event.account_id, kNoInstrument);
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
+  } else if (event.type == EventType::kEngineSetChanged) {
+    remove_account(event.get_body<EngineSetChange>());
   } else if (event.type == EventType::kMassCancelOrdered) {
     cancel_account_orders(event.account_id, event.get_body<MassCancelOrder>().instrument_id);
   } else if (event.type == EventType::kPositionLimitSet) {
@@ -426,6 +434,18 @@ void ModelEngine::set_instrument(const Instrument& instrument) {
   });
   truth_.environment.coverage["sim_orders_canceled_by_bands"] +=
       order_count - resting_orders_.size();
+}
+
+void ModelEngine::remove_account(const EngineSetChange& change) {
+  truth_.environment.checks.require(
+      std::ranges::count(resting_orders_, change.account_id, &TrueOrder::account_id) == 0,
+      Check::kExposure, "engine {} left the set of account {}, which has an open order there",
+      engine_id_, change.account_id);
+  raise_fence(change.account_id, {change.void_epoch});
+  if (Fence& fence = fences_[change.account_id]; fence.epoch == change.void_epoch) {
+    fence = {change.void_epoch};
+  }
+  truth_.accounts[change.account_id].void_epochs[engine_id_] = change.void_epoch;
 }
 
 void ModelEngine::raise_fence(AccountId account_id, const Fence& fence) {

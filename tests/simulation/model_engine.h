@@ -57,6 +57,7 @@ class ModelEngine {
   void on_handover(const Instrument& instrument);
   void set_instrument(const Instrument& instrument);
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
+  void remove_account(const EngineSetChange& change);
   void raise_fence(AccountId account_id, const Fence& fence);
 
   void check_controls(const TrueOrder& order, std::int64_t reserve_price);

@@ -141,6 +141,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
   Random copy{random};  // It leaves the later draws as they are.
   scenario.page_size = copy.draw_chance(0.5) ? 1 : BookJobs::kPageSize;
   scenario.has_breaks = copy.draw_chance(0.3);
+  scenario.has_engine_sets = copy.draw_chance(0.25) && scenario.config.engine_count > 1;
   scenario.config.gateway_count = scenario.gateway_count;
   scenario.config.account_service_count = scenario.gateway_count >= 4 ? 4 : 2;
   return scenario;

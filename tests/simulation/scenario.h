@@ -38,6 +38,7 @@ struct Scenario {
   std::uint32_t page_size = 0;  // See BookJobs.
   bool has_auctions = false;    // And market halts and price controls.
   bool has_breaks = false;
+  bool has_engine_sets = false;
 };
 
 /// `is_large` selects 100 gateways and 32 engines.

@@ -54,6 +54,16 @@ void StreamModel::on_risk_event(const StreamEvent& event) {
     auto& limits = append_ledger(truth_.accounts.at(limit.account_id), event).position_limits;
     limits[limit.instrument_id] = limit;
     std::erase_if(limits, [](const auto& entry) { return entry.second.is_removal(); });
+  } else if (event.type == EventType::kEngineSetChanged) {
+    const auto change = event.get_body<EngineSetChange>();
+    TrueAccount& account = truth_.accounts.at(change.account_id);
+    const EngineMask previous_engines =
+        std::exchange(append_ledger(account, event).engines, change.engines);
+    if (!account.executions.empty()) {
+      auto& coverage = truth_.environment.coverage;
+      coverage["sim_engine_sets_narrowed"] += (previous_engines & ~change.engines) != 0 ? 1 : 0;
+      coverage["sim_engine_sets_widened"] += (change.engines & ~previous_engines) != 0 ? 1 : 0;
+    }
   } else if (event.type == EventType::kNextBalanceSet) {
     const auto next = event.get_body<AccountAmount>();
     truth_.accounts.at(next.account_id).next_balance =
@@ -262,6 +272,11 @@ void StreamModel::on_epoch_change(const StreamEvent& event, TrueAccount& account
   ledger.epoch = epoch;
   ledger.is_killed = is_kill;
   account.owners[epoch] = event.owner;
+  if (!is_kill) {
+    account.granted_engines[epoch] = ledger.engines;
+    truth_.environment.coverage["sim_grants_with_engine_sets"] +=
+        ledger.engines != kAllEngines ? 1 : 0;
+  }
 }
 
 void StreamModel::check_kill_is_applied(const StreamEvent& event) const {

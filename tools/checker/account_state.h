@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
 #include <utility>
 
 #include "checker/account_replay.h"
@@ -31,6 +32,8 @@ struct ShardState {
   Sequence auction_end_sequence{};  // A sell that was sent before it may have ended in an auction.
   Sequence firm_kill_end_sequence{};  // A firm's kill may have canceled an order sent before it.
   bool has_had_call = false;
+  /// Of each account that has an engine set: the set of the epochs above each key.
+  std::map<AccountId, std::map<Epoch, EngineMask>> engine_sets;
   TradingData trading;
   BandHistory bands;
   CommandHistory commands;

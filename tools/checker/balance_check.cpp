@@ -115,6 +115,7 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kBreakOrdered:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
+    case EventType::kEngineSetChanged:
       return true;
   }
   return false;  // This build lacks the type.

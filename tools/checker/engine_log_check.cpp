@@ -1,5 +1,7 @@
 #include "checker/engine_log_check.h"
 
+#include <ranges>
+
 #include "core/decimal.h"
 #include "wire/order_messages.h"
 
@@ -23,13 +25,21 @@ void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record
     fences_.resize(std::max(engine_index + 1, account.shard.engine_count));
   }
   Fence& fence = fences_[engine_index];
-  if (record.type != EngineRecordType::kFence) {
+  const EngineMask engine = make_engine_mask(record.engine_id);
+  if (record.type == EngineRecordType::kRemoval) {
+    if (record.epoch >= fence.epoch) {
+      fence = {record.epoch};
+      removed_engines_ |= engine;
+    }
+  } else if (record.type != EngineRecordType::kFence) {
     EngineRecord expanded = record;
     expanded.epoch = EpochTag{record.epoch}.expand(fence.epoch);
     on_order_record(account, expanded, fence);
   } else if (record.epoch > fence.epoch) {
     fence = {record.epoch, record.gateway_id};
-  } else if (record.epoch == fence.epoch && record.gateway_id != fence.gateway_id) {
+    removed_engines_ &= ~engine;
+  } else if (record.epoch == fence.epoch && record.gateway_id != fence.gateway_id &&
+             (removed_engines_ & engine) == 0) {
     account.add_violation(Promise::kSingleOwner, {}, "gateways {} and {} both hold epoch {}",
                           fence.gateway_id, record.gateway_id, record.epoch);
   }
@@ -85,8 +95,8 @@ void EngineLogCheck::prune_stale_requests(AccountState& account) {
 bool EngineLogCheck::is_awaiting_logs(const AccountState& account) const {
   return account.shard.has_engine_logs() &&
          (std::ranges::any_of(account.orders.get_orders(), &Order::is_awaiting_log) ||
-          std::ranges::any_of(
-              fences_, [&](const Fence& fence) { return fence.epoch < account.spent_epoch; }));
+          std::ranges::any_of(std::views::iota(std::size_t{0}, fences_.size()),
+                              [&](std::size_t index) { return is_unfenced(account, index); }));
 }
 
 void EngineLogCheck::finish_checks(const AccountState& account) const {
@@ -99,12 +109,25 @@ void EngineLogCheck::finish_checks(const AccountState& account) const {
     }
   }
   for (std::size_t engine_index = 0; engine_index < fences_.size(); ++engine_index) {
-    if (fences_[engine_index].epoch < account.spent_epoch) {
+    if (is_unfenced(account, engine_index)) {
       account.add_violation(Promise::kSingleOwner, {},
                             "epoch {} has spent, but engine {} is fenced only at epoch {}",
                             account.spent_epoch, engine_index, fences_[engine_index].epoch);
     }
   }
+}
+
+bool EngineLogCheck::is_unfenced(const AccountState& account, std::size_t index) const {
+  if (fences_[index].epoch >= account.spent_epoch) {
+    return false;
+  }
+  const auto sets = account.shard.engine_sets.find(account.id);
+  if (sets == account.shard.engine_sets.end() || fences_[index].gateway_id != kNoGateway) {
+    return true;
+  }
+  const auto later_set = sets->second.lower_bound(account.spent_epoch);
+  return later_set == sets->second.begin() ||
+         (std::prev(later_set)->second & make_engine_mask(static_cast<EngineId>(index))) != 0;
 }
 
 void EngineLogCheck::report_unlogged_order(const AccountState& account, const Order& order) const {

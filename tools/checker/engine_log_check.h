@@ -8,7 +8,8 @@
 namespace kestrel::history {
 
 /// P2 and P4: each acked order is in an engine's log, under the epoch of that engine's latest
-/// fence and within EngineRules, and an epoch that spends has been fenced at every engine.
+/// fence and within EngineRules, and an epoch that spends has been fenced at every engine of its
+/// set. No other engine has an earlier owner.
 class EngineLogCheck {
  public:
   void on_record(AccountState& account, const EngineRecord& record);
@@ -38,10 +39,13 @@ class EngineLogCheck {
   };
 
   void on_order_record(AccountState& account, const EngineRecord& record, const Fence& fence);
+  /// Returns whether the engine at `index` may still accept an epoch below the one that has spent.
+  [[nodiscard]] bool is_unfenced(const AccountState& account, std::size_t index) const;
   void report_unlogged_order(const AccountState& account, const Order& order) const;
 
   EngineVector<Fence> fences_;
   std::map<OrderId, StaleRequest> stale_requests_;
+  EngineMask removed_engines_ = 0;  // Their fence is that of a kRemoval.
 };
 
 /// P5: an order that was refused for a stream gap must not have reached an engine.

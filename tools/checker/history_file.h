@@ -13,7 +13,7 @@
 namespace kestrel::history {
 
 inline constexpr std::uint32_t kHistoryVersion = 2;
-/// Version 1 differs only in having no EngineRecordType::kCommand.
+/// Version 1 differs only in having no EngineRecordType::kCommand or kRemoval.
 inline constexpr std::uint32_t kMinHistoryVersion = 1;
 
 enum class RecordType : std::uint16_t {

@@ -15,6 +15,7 @@ enum class EngineRecordType : std::uint8_t {
   kOrderBeforeControl,
   kOrderOutsideBand,
   kCommand,  // A band or a mass cancel of the risk desk. `epoch` holds its stream sequence.
+  kRemoval,  // The engine leaves the account's set. No epoch through `epoch` has an owner there.
 };
 
 /// What the checker needs of one request in an engine's committed log.

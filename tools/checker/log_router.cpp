@@ -68,6 +68,11 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
         return EngineRecord{EngineRecordType::kCommand, engine_id, kNoGateway, kNoAccount,
                             Epoch{to_underlying(event.sequence)}};
       }
+      if (event.type == EventType::kEngineSetChanged) {
+        const auto change = event.get_body<EngineSetChange>();
+        return EngineRecord{EngineRecordType::kRemoval, engine_id, kNoGateway, change.account_id,
+                            change.void_epoch};
+      }
       if (event.type != EventType::kAccountKilled) {
         return std::nullopt;
       }

@@ -119,6 +119,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kFirmChanged:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
+    case EventType::kEngineSetChanged:
       break;
   }
 }

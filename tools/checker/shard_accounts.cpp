@@ -185,6 +185,9 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     state_.day_number = event.get_body<MarketState>().day_number;
   } else if (event.type == EventType::kInstrumentChanged) {
     state_.bands.add_band(event.sequence, event.get_body<Instrument>());
+  } else if (event.type == EventType::kEngineSetChanged) {
+    const auto change = event.get_body<EngineSetChange>();
+    state_.engine_sets[change.account_id][change.void_epoch] = change.engines;
   } else if (event.type == EventType::kFirmChanged) {
     apply_firm_change(event);
   } else if (event.type == EventType::kTradingAction) {

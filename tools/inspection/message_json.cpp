@@ -161,6 +161,13 @@ Json describe_fields(const UsageReport& report) {
           {"reserved", format_money(report.get_open_amount())}};
 }
 
+Json describe_fields(const FinalCounters& counters) {
+  return {{"type", "final_counters"},
+          {"account_id", counters.account_id},
+          {"engine", counters.engine_id},
+          {"execution_count", counters.execution_count}};
+}
+
 Json describe_fields(const InstrumentHandover& handover) {
   return {{"type", "instrument_handover"},
           {"instrument_id", handover.instrument.id},

@@ -74,6 +74,7 @@ class RejectReason(IntEnum):
     CROSS_IN_PROGRESS = 0x119
     POSITION_LIMIT = 0x120
     FIRM_SUSPENDED = 0x128
+    ENGINE_NOT_ALLOWED = 0x130
 
 
 def parse_price(amount: str | Decimal) -> int:

@@ -1,5 +1,6 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
+#include "config/engine_set.h"
 
 namespace kestrel::admin {
 namespace {
@@ -137,6 +138,17 @@ ApiResult<Json> set_position_limit(Call& call) {
       {.event = make_event(EventType::kPositionLimitSet, kNoAccount, limit)},
       fmt::format("account {}{}{}", limit.account_id, symbol ? ", instrument " : "",
                   symbol ? trim_text(*symbol) : ""));
+}
+
+ApiResult<Json> set_engines(Call& call) {
+  const auto engines = parse_engine_set(call.get_value<std::string>("engines"));
+  if (!engines) {
+    return make_api_error(kInvalidArgument, "engines: {}", engines.error().message);
+  }
+  const EngineSetChange change{.account_id = call.get_account_id(), .next_engines = *engines};
+  return call.submit_request(
+      {.event = make_event(EventType::kEngineSetChanged, kNoAccount, change)},
+      fmt::format("account {}, engines {}", change.account_id, format_engine_set(*engines)));
 }
 
 ApiResult<Json> set_firm(Call& call) {

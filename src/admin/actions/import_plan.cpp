@@ -223,6 +223,11 @@ void ImportPlan::add_account(const AccountRow& row) {
   if (row.mode && (is_update || row.mode != ExposureMode::kGross)) {
     add_event("mode", EventType::kExposureModeSet, *row.mode);
   }
+  if (row.engines && (is_update || row.engines != kAllEngines)) {
+    add_request({row.row_number, "engines"},
+                make_event(EventType::kEngineSetChanged, kNoAccount,
+                           EngineSetChange{.account_id = row.id, .next_engines = *row.engines}));
+  }
   // Each row has a request, so that the sequencer refuses an unknown account.
   if (is_update ? row.limit_mask != 0 || batch_.size() == previous_size
                 : row.limits != AccountLimits{}) {

@@ -15,6 +15,7 @@ ApiResult<Json> set_limits(Call& call);
 ApiResult<Json> set_balance(Call& call);
 ApiResult<Json> set_mode(Call& call);
 ApiResult<Json> set_position_limit(Call& call);
+ApiResult<Json> set_engines(Call& call);
 ApiResult<Json> set_firm(Call& call);
 ApiResult<Json> move_credit(Call& call);
 ApiResult<Json> restrict_symbol(Call& call);

@@ -90,7 +90,8 @@ function formatPositionLimit({symbol, max_long: maxLong, max_short: maxShort}) {
   return `${symbol ?? "each"}: ${formatCount(maxLong)} long, ${formatCount(maxShort)} short`;
 }
 
-function renderLimits({limits, restricted_symbols: symbols, position_limits: positionLimits}) {
+function renderLimits({limits, restricted_symbols: symbols, position_limits: positionLimits,
+                       engines, next_engines: nextEngines}) {
   const formatLimit = (value, formatValue) => Number(value) ? formatValue(value) : "none";
   renderInto("account-limits", makeTable(["", ">"], [
     ["Order notional", formatLimit(limits.max_order_notional, formatAmount)],
@@ -100,6 +101,7 @@ function renderLimits({limits, restricted_symbols: symbols, position_limits: pos
     ["Self-trade prevention", limits.self_trade_prevention.replace("_", " ")],
     ["Restricted symbols", makeText(symbols.join(", ") || "none", "wrap")],
     ["Positions", makeText(positionLimits.map(formatPositionLimit).join("; ") || "none", "wrap")],
+    ["Engines", makeText(nextEngines ? `${engines}; next day: ${nextEngines}` : engines, "wrap")],
   ]));
 }
 

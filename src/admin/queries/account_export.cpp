@@ -8,6 +8,7 @@
 
 #include "admin/api/handlers.h"
 #include "admin/queries/account_usage.h"
+#include "config/engine_set.h"
 #include "core/decimal.h"
 
 namespace kestrel::admin {
@@ -17,7 +18,7 @@ namespace {
 constexpr const char* kHeader =
     "account_id,balance,max_order_notional,max_order_quantity,max_open_orders,"
     "max_messages_per_second,self_trade_prevention,firm,firm_limit,mode,logins,"
-    "cancel_on_disconnect,killed,restricted_symbols\n";
+    "cancel_on_disconnect,killed,restricted_symbols,engines\n";
 
 struct LoginCells {
   std::vector<std::string> entries;
@@ -51,7 +52,7 @@ void append_row(const AccountLedger& ledger, const LoginCells& logins, const Ref
   const Firm& firm = data.get_risk_settings().get_firm(ledger.firm_id);
   const std::string symbols = format_restricted_symbols(ledger, data);
   fmt::format_to(
-      std::back_inserter(text), "{},{},{},{},{},{},{},{},{},{},{},{},{},{}\n", ledger.account_id,
+      std::back_inserter(text), "{},{},{},{},{},{},{},{},{},{},{},{},{},{},{}\n", ledger.account_id,
       format_money(ledger.balance), format_money(limits.max_order_notional),
       limits.max_order_quantity, limits.max_open_orders, limits.max_messages_per_second,
       kSelfTradeModes.at(to_underlying(limits.self_trade_prevention)),
@@ -59,7 +60,8 @@ void append_row(const AccountLedger& ledger, const LoginCells& logins, const Ref
       get_mode_name(limits.exposure_mode), fmt::join(logins.entries, " "),
       logins.cancel_on_disconnect ? fmt::to_string(*logins.cancel_on_disconnect) : "",
       bool{ledger.is_killed},
-      symbols.empty() ? "" : fmt::format("\"{}\"", boost::replace_all_copy(symbols, "\"", "\"\"")));
+      symbols.empty() ? "" : fmt::format("\"{}\"", boost::replace_all_copy(symbols, "\"", "\"\"")),
+      format_engine_set(data.get_risk_settings().get_engine_set(ledger.account_id).next_engines));
 }
 
 }  // namespace

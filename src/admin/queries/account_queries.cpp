@@ -47,11 +47,13 @@ Json describe_risk_settings(const AccountLedger& ledger, const RiskSettings& set
   for (const PositionLimit& limit : settings.list_position_limits(ledger.account_id)) {
     position_limits.emplace_back(describe_position_limit(limit)).erase("account_id");
   }
-  return {{"firm", trim_text(firm.name)},
-          {"firm_state", describe_firm(firm)["state"]},
-          {"credit", format_money(settings.compute_credit(ledger.account_id, ledger.balance))},
-          {"next_balance", next_balance ? Json(format_money(*next_balance)) : Json()},
-          {"position_limits", std::move(position_limits)}};
+  Json result{{"firm", trim_text(firm.name)},
+              {"firm_state", describe_firm(firm)["state"]},
+              {"credit", format_money(settings.compute_credit(ledger.account_id, ledger.balance))},
+              {"next_balance", next_balance ? Json(format_money(*next_balance)) : Json()},
+              {"position_limits", std::move(position_limits)}};
+  result.update(describe_engine_set(settings.get_engine_set(ledger.account_id)));
+  return result;
 }
 
 /// Returns the positions that the account's events in `range` add up to.

@@ -155,6 +155,10 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
       return *reason;
     }
   }
+  if (has_engine_set_ && !orders_.get_allowed_engines()[to_underlying(instrument.engine_id)])
+      [[unlikely]] {
+    return RejectReason::kEngineNotAllowed;
+  }
   if (const RejectReason reason = risk_.check_terms(terms, instrument); reason != RejectReason{}) {
     return reason;
   }
@@ -469,6 +473,9 @@ void Account::on_restatement_end(EngineId engine_id) {
 
 void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply,
                                   WallTime commit_time) {
+  if (reply.epoch == get_epoch()) {  // It is of an engine that is leaving the account's set.
+    return on_fence_reply(engine_id, reply, commit_time);
+  }
   // Nothing executes between a kill and the next grant, which only this session can get.
   if (ownership_.get_kill_fence().add_reply(engine_id, reply)) {
     if (!ownership_.is_restated(engine_id)) {
@@ -492,6 +499,32 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
       ownership_.add_first_reply(engine_id, reply, commit_time));
   scheduler_.get_reductions().apply_deferred_reductions(engine_id);
   scheduler_.reindex_held_requests();
+}
+
+// An engine that has yet to answer an earlier fence of this object may still send orders and
+// executions that precede these counters. A new session restates them once.
+void Account::add_omitted_replies(const GrantScope& scope, Epoch epoch, const auto& apply_reply) {
+  const bool is_first_scope = ownership_.count_scope();
+  for (std::size_t index = 0; index < get_context().engines.size(); ++index) {
+    const auto engine_id = static_cast<EngineId>(index);
+    if (!scope.is_omitted(engine_id)) {
+      continue;
+    }
+    const FenceReply reply = scope.make_reply(engine_id, get_id(), epoch);
+    if (!ownership_.is_restated(engine_id)) {
+      if (!is_first_scope && get_client().sink != nullptr) {
+        return get_client().send_report({.type = ReportType::kAborted});
+      }
+      start_day(reply.day_number);
+      ownership_.add_omitted_reply(engine_id, reply);
+    }
+    apply_reply(engine_id, reply);
+  }
+}
+
+bool Account::is_epoch_void() const {
+  const RiskSettings& settings = get_context().reference_data.get_risk_settings();
+  return settings.has_engine_sets() && get_epoch() <= settings.get_engine_set(get_id()).void_epoch;
 }
 
 bool Account::apply_limits_event(const StreamEvent& event) {
@@ -531,6 +564,10 @@ void Account::adopt_final_ledger() {
 }
 
 void Account::activate_if_complete() {
+  // The stream can change the set before the grant's reply arrives.
+  if (ownership_.has_ledger() && is_epoch_void()) {
+    return ownership_.mark_epoch_stale();
+  }
   if (!ownership_.activate_if_complete()) {
     return;
   }
@@ -572,8 +609,9 @@ void Account::start_day(std::uint32_t day_number) {
   orders_.advance_day(day_number);
 }
 
-void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
-  orders_.set_epoch(epoch);
+void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect, const GrantScope& scope) {
+  orders_.set_epoch(epoch, get_context().get_all_engines() & EngineSet{scope.header.engines});
+  has_engine_set_ = orders_.get_allowed_engines() != get_context().get_all_engines();
   orders_.send_withheld_rejects(RejectReason::kAccountKilled);
   risk_.reset_exposure();
   set_positions(nullptr);
@@ -582,7 +620,11 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
   ownership_.start_epoch({.cancel_on_disconnect = cancel_on_disconnect,
                           .is_sessionless = get_client().sink == nullptr,
                           .account_id = get_id(),
-                          .epoch = epoch});
+                          .epoch = epoch},
+                         scope);
+  add_omitted_replies(scope, epoch, [this](EngineId engine_id, const FenceReply& reply) {
+    on_fence_reply(engine_id, reply, get_context().now.wall);
+  });
 }
 
 void Account::deactivate(AccountState state) {
@@ -597,10 +639,13 @@ void Account::deactivate(AccountState state) {
   }
 }
 
-void Account::confirm_kill(Epoch epoch, MonotonicTime time) {
+void Account::confirm_kill(Epoch epoch, MonotonicTime time, const GrantScope& scope) {
   ownership_.confirm_kill(time);
-  if (get_client().sink != nullptr) {
-    ownership_.get_kill_fence().send_requests(get_context(), get_id(), epoch);
+  if (get_client().sink != nullptr &&
+      ownership_.get_kill_fence().send_requests(get_context(), get_id(), epoch, scope)) {
+    add_omitted_replies(scope, epoch, [this](EngineId engine_id, const FenceReply& reply) {
+      on_kill_fence_reply(engine_id, reply, get_context().now.wall);
+    });
   }
 }
 

@@ -321,9 +321,11 @@ bool OrderTracker::may_have_orders(OrderFilter filter) {
 
 void OrderTracker::cancel_all_orders() {
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
-    context_.engines[index].send_waiting_fence(account_id_);
-    send_mass_cancel(static_cast<EngineId>(index), {.reason = CancelReason::kSystem},
-                     {.position = get_oldest_position(), .may_cancel_orders = true});
+    if (allowed_engines_[index]) {
+      context_.engines[index].send_waiting_fence(account_id_);
+      send_mass_cancel(static_cast<EngineId>(index), {.reason = CancelReason::kSystem},
+                       {.position = get_oldest_position(), .may_cancel_orders = true});
+    }
   }
 }
 
@@ -335,7 +337,7 @@ void OrderTracker::send_mass_cancel(EngineId engine_id, const MassCancelRequest&
 
 void OrderTracker::send_barriers() {
   // No order is restated without a session.
-  EngineSet engines = client_.sink == nullptr ? context_.get_all_engines() : EngineSet{};
+  EngineSet engines = client_.sink == nullptr ? allowed_engines_ : EngineSet{};
   orders_.visit_entries([&](const Order& order) { engines.set(to_underlying(order.engine_id)); });
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     if (engines[index]) {

@@ -62,7 +62,12 @@ class OrderTracker {
         client_{client},
         engine_counts_(context.engines.size()) {}
 
-  void set_epoch(Epoch epoch) { epoch_ = epoch; }
+  /// `epoch` may send orders to `engines`.
+  void set_epoch(Epoch epoch, EngineSet engines) {
+    epoch_ = epoch;
+    allowed_engines_ = engines;
+  }
+  [[nodiscard]] EngineSet get_allowed_engines() const { return allowed_engines_; }
   /// Ends all requests with an EpochTag, which must not follow a later fence of this gateway.
   void stop_reductions() { are_reductions_stopped_ = true; }
 
@@ -259,6 +264,7 @@ class OrderTracker {
   MonotonicTime withheld_reject_deadline_;
   std::vector<DeferredReject> deferred_rejects_;
   std::uint32_t day_number_ = context_.day.get_number();
+  EngineSet allowed_engines_ = context_.get_all_engines();
 };
 
 }  // namespace kestrel::gateway

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/account/account_context.h"
+#include "gateway/ownership/grant_scope.h"
 #include "stream/account_ledger.h"
 
 namespace kestrel::gateway {
@@ -12,18 +13,24 @@ namespace kestrel::gateway {
 /// that no order is live and how much has executed.
 class KillFence {
  public:
-  /// Fences every engine with `epoch`, which is that of a committed kill, unless it has done so.
-  void send_requests(const AccountContext& context, AccountId account_id, Epoch epoch) {
+  /// Fences the engines of `scope` with `epoch`, which is that of a committed kill. Returns false
+  /// if it has done so before. Otherwise the caller adds the replies of the omitted engines.
+  [[nodiscard]] bool send_requests(const AccountContext& context, AccountId account_id, Epoch epoch,
+                                   const GrantScope& scope) {
     if (epoch == epoch_) {
-      return;
+      return false;
     }
     *this = {};
     epoch_ = epoch;
     unanswered_engines_ = context.get_all_engines();
-    for (EngineLink& engine : context.engines) {
-      engine.send_fence({.is_kill = true, .account_id = account_id, .epoch = epoch},
-                        /*may_wait=*/false);
+    for (std::size_t index = 0; index < context.engines.size(); ++index) {
+      if (!scope.is_omitted(static_cast<EngineId>(index))) {
+        context.engines[index].send_fence(
+            {.is_kill = true, .account_id = account_id, .epoch = epoch},
+            /*may_wait=*/false);
+      }
     }
+    return true;
   }
 
   /// Returns false if `reply` is for another epoch, or a duplicate.

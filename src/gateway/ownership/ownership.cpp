@@ -1,6 +1,7 @@
 #include "gateway/ownership/ownership.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::gateway {
 namespace {
@@ -120,7 +121,7 @@ void Ownership::reacquire_account(Account& account) {
 }
 
 // Replies arrive in log order, so each grant follows that of the current account.
-void Ownership::on_login_reply(const ConditionalLoginReply& reply) {
+void Ownership::on_login_reply(const ConditionalLoginReply& reply, const GrantScope& scope) {
   const AccountId account_id = reply.acquire.account_id;
   const auto entry = find_candidate(account_id, [&](const Candidate& candidate) {
     return candidate.claim.tag == reply.acquire.tag;
@@ -147,7 +148,7 @@ void Ownership::on_login_reply(const ConditionalLoginReply& reply) {
   }
   Claim& claim = claims_[account_id] = candidate.claim;
   claim.ordinal = reply.ordinal;
-  apply_reply(account, claim, reply.acquire);
+  apply_reply(account, claim, reply.acquire, scope);
   candidate.client.on_login_decided(soup::Grant{
       account.get_client().account_index, reply.acquire.epoch, reply.prior_epoch, account_id});
 }
@@ -173,20 +174,21 @@ bool Ownership::resolve_conflict(Candidate& candidate, LoginOrdinal conflict_ord
   return true;
 }
 
-void Ownership::on_acquire_reply(const AcquireReply& reply) {
+void Ownership::on_acquire_reply(const AcquireReply& reply, const GrantScope& scope) {
   if (const auto entry = claims_.find(reply.account_id);
       entry != claims_.end() && entry->second.tag == reply.tag) {
-    apply_reply(*accounts_.find_current(reply.account_id), entry->second, reply);
+    apply_reply(*accounts_.find_current(reply.account_id), entry->second, reply, scope);
   }
 }
 
-void Ownership::apply_reply(Account& account, Claim& claim, const AcquireReply& reply) {
+void Ownership::apply_reply(Account& account, Claim& claim, const AcquireReply& reply,
+                            const GrantScope& scope) {
   claim.tag = 0;
   claim.expected_epoch = reply.epoch;
   if (reply.status == RequestStatus::kOk) {
-    on_grant(account, claim, reply);
+    on_grant(account, claim, reply, scope);
   } else if (reply.status == RequestStatus::kAccountKilled) {
-    on_kill_confirmed(account, claim, reply.epoch);
+    on_kill_confirmed(account, claim, reply.epoch, scope);
   } else {
     on_account_lost(account, may_have_missed_withdrawal(account));
   }
@@ -202,11 +204,12 @@ void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
   deactivate_account(account, AccountState::kMoved);
 }
 
-void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
+void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant,
+                         const GrantScope& scope) {
   if (claim.first_epoch == Epoch{}) {
     claim.first_epoch = grant.epoch;
   }
-  account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
+  account.start_epoch(grant.epoch, claim.cancel_on_disconnect, scope);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
   if (claim.was_detached) {
     account.broadcast_deferred_reductions();
@@ -219,11 +222,12 @@ void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& gra
 
 // A snapshot may predate the kill or the last trades, and the gateway does not get the account's
 // later events, so each probe loads another.
-void Ownership::on_kill_confirmed(Account& account, Claim& claim, Epoch epoch) {
+void Ownership::on_kill_confirmed(Account& account, Claim& claim, Epoch epoch,
+                                  const GrantScope& scope) {
   if (account.get_state() != AccountState::kKilled) {
     deactivate_account(account, AccountState::kKilled);
   }
-  account.confirm_kill(epoch, claim.send_time);
+  account.confirm_kill(epoch, claim.send_time, scope);
   if (account.get_client().sink != nullptr &&
       !std::exchange(claim.is_loading_killed_ledger, true)) {
     claim.killed_load_time = context_.now.monotonic;
@@ -319,6 +323,13 @@ bool Ownership::has_detached_reductions(AccountId account_id) const {
 
 std::size_t Ownership::count_acquiring_accounts() const {
   const auto& engines = context_.engines;
+  // With engine sets, the least loaded engine may get no fence at all.
+  if (context_.reference_data.get_risk_settings().has_engine_sets()) {
+    const auto count_fences = [](const EngineLink& engine) {
+      return engine.get_channel().is_answering() ? engine.count_fencing_accounts() : 0;
+    };
+    return candidates_.size() + std::ranges::max(engines | std::views::transform(count_fences));
+  }
   return candidates_.size() +
          std::ranges::min_element(engines, {}, &EngineLink::count_fencing_accounts)
              ->count_fencing_accounts();
@@ -332,7 +343,8 @@ void Ownership::cancel_all_orders(Account& account) {
     }
   } else if (is_moved) {
     delayed_cancels_.push_back({context_.now.monotonic + context_.config.login_timeout,
-                                account.get_id(), account.get_epoch()});
+                                account.get_id(), account.get_epoch(),
+                                account.get_orders().get_allowed_engines()});
   } else {
     account.cancel_all_orders();
   }
@@ -399,8 +411,10 @@ void Ownership::send_delayed_cancel(const DelayedCancel& cancel) {
   }
   const MassCancelRequest request{
       .reason = CancelReason::kSystem, .account_id = cancel.account_id, .epoch = cancel.epoch};
-  for (EngineLink& engine : context_.engines) {
-    engine.send_request(request, {.epoch = cancel.epoch});
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (cancel.engines[index]) {
+      context_.engines[index].send_request(request, {.epoch = cancel.epoch});
+    }
   }
 }
 

@@ -16,8 +16,8 @@ namespace kestrel::gateway {
 
 /// Acquires and releases accounts (P2).
 ///
-/// A takeover is a grant from the sequencer, then a fence at every engine and, meanwhile, a ledger
-/// load through the grant. See journal/takeover-and-fencing.md.
+/// A takeover is a grant from the sequencer, then a fence at each engine of the account's set and,
+/// meanwhile, a ledger load through the grant. See journal/takeover-and-fencing.md.
 class Ownership {
  public:
   Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
@@ -40,8 +40,8 @@ class Ownership {
   /// that the epoch is still this gateway's. The session and its reports continue.
   void reacquire_account(Account& account);
 
-  void on_login_reply(const ConditionalLoginReply& reply);
-  void on_acquire_reply(const AcquireReply& reply);
+  void on_login_reply(const ConditionalLoginReply& reply, const GrantScope& scope);
+  void on_acquire_reply(const AcquireReply& reply, const GrantScope& scope);
   void on_ledger_loaded(Account& account, const AccountLedger& ledger);
   /// Handles a kEpochGranted or kAccountKilled event.
   void on_epoch_event(Account& account, const StreamEvent& event);
@@ -57,8 +57,8 @@ class Ownership {
   void on_client_detached(Account& account);
   /// Returns whether such a client's reductions would be lost if a login took `account_id` now.
   [[nodiscard]] bool has_detached_reductions(AccountId account_id) const;
-  /// Counts the accounts that await their grant, or their fence at the least loaded engine, so that
-  /// an engine that is down does not raise the result.
+  /// Counts the accounts that await their grant or their fences. An engine that is down does not
+  /// raise the result.
   [[nodiscard]] std::size_t count_acquiring_accounts() const;
 
   /// Cancels every order, for cancel on disconnect. If the account has moved, the cancel waits for
@@ -101,6 +101,7 @@ class Ownership {
     MonotonicTime send_time;
     AccountId account_id{};
     Epoch epoch{};
+    EngineSet engines;
   };
 
   /// Returns the end if no candidate of `account_id` satisfies `predicate`.
@@ -116,11 +117,12 @@ class Ownership {
   /// Returns whether the request has been repeated.
   bool resolve_conflict(Candidate& candidate, LoginOrdinal conflict_ordinal);
   void send_acquire_request(const Account& account);
-  void apply_reply(Account& account, Claim& claim, const AcquireReply& reply);
-  void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
+  void apply_reply(Account& account, Claim& claim, const AcquireReply& reply,
+                   const GrantScope& scope);
+  void on_grant(Account& account, Claim& claim, const AcquireReply& grant, const GrantScope& scope);
   void on_account_lost(Account& account, bool may_be_withdrawal);
   [[nodiscard]] bool may_have_missed_withdrawal(const Account& account) const;
-  void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);
+  void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch, const GrantScope& scope);
   void send_delayed_cancel(const DelayedCancel& cancel);
   void deactivate_account(Account& account, AccountState state);
 

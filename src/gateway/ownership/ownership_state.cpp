@@ -20,7 +20,7 @@ constexpr Duration kMaxTakeoverBurstDuration = 100ms;
 OwnershipState::OwnershipState(const AccountContext& context)
     : takeover_{std::make_unique<Takeover>(Takeover{context})} {}
 
-void OwnershipState::start_epoch(const FenceRequest& request) {
+void OwnershipState::start_epoch(const FenceRequest& request, const GrantScope& scope) {
   Takeover& takeover = *takeover_;
   state_ = AccountState::kFencing;
   is_epoch_stale_ = false;
@@ -30,9 +30,14 @@ void OwnershipState::start_epoch(const FenceRequest& request) {
   takeover.kill_fence = {};
   takeover.unfenced_engines = takeover.context.get_all_engines();
   for (std::size_t index = 0; index < takeover.context.engines.size(); ++index) {
-    // The cancels of known orders must follow the fence.
-    const bool may_wait = takeover.unrestated_engines[index] && is_first;
-    takeover.context.engines[index].send_fence(request, may_wait);
+    EngineLink& engine = takeover.context.engines[index];
+    if (EngineSet{scope.header.engines}[index]) {
+      // The cancels of known orders must follow the fence.
+      engine.send_fence(request, /*may_wait=*/takeover.unrestated_engines[index] && is_first);
+    } else if (!scope.is_omitted(static_cast<EngineId>(index))) {
+      engine.send_fence({.is_kill = true, .account_id = request.account_id, .epoch = request.epoch},
+                        /*may_wait=*/false);
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "gateway/account/account_context.h"
@@ -31,8 +32,16 @@ class OwnershipState {
 
   explicit OwnershipState(const AccountContext& context);
 
-  /// Fences every engine with the granted epoch of `request`.
-  void start_epoch(const FenceRequest& request);
+  /// Fences the engines of `scope` with the granted epoch of `request`.
+  void start_epoch(const FenceRequest& request, const GrantScope& scope);
+  /// The sequencer has answered for the omitted engines of a scope. Returns whether it is the
+  /// first.
+  [[nodiscard]] bool count_scope() { return !std::exchange(takeover_->has_had_scope, true); }
+  /// Records the sequencer's answer for an omitted engine as its first reply.
+  void add_omitted_reply(EngineId engine_id, const FenceReply& reply) {
+    takeover_->unrestated_engines.reset(to_underlying(engine_id));
+    takeover_->first_replies[to_underlying(engine_id)] = reply;
+  }
   /// Records the first reply of `engine_id` to any fence. Returns when the engine made it, by this
   /// gateway's clock.
   MonotonicTime add_first_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
@@ -128,6 +137,7 @@ class OwnershipState {
     MonotonicTime overdue_time = MonotonicTime::max();
     MonotonicTime kill_confirmation_time;
     bool are_engines_overdue = false;
+    bool has_had_scope = false;
     Epoch first_epoch{};
     std::optional<Epoch> prior_epoch;
     Sequence deactivation_sequence{};

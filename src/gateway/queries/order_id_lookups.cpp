@@ -8,9 +8,6 @@ namespace {
 constexpr Duration kStartDelay = 1ms;  // A session without other accounts has ended by then.
 constexpr Duration kRetryInterval = 50ms;
 
-/// No session has had an account with its generation's initial epoch, so no fence is due.
-bool is_initial_epoch(Epoch epoch) { return to_underlying(epoch) % get_generation_base(1) == 1; }
-
 }  // namespace
 
 void OrderIdLookups::start_lookup(const Account& account) {
@@ -27,9 +24,10 @@ void OrderIdLookups::cancel_lookup(const Account& account) {
   }
 }
 
-void OrderIdLookups::on_acquire_reply(const AcquireReply& reply) {
+void OrderIdLookups::on_acquire_reply(const AcquireReply& reply, const EngineScope& scope) {
   if (const auto entry = lookups_.find(reply.tag); entry != lookups_.end()) {
     entry->second.min_epoch = reply.epoch;
+    entry->second.scope = scope;
     send_requests(reply.tag, entry->second);
   }
 }
@@ -40,6 +38,7 @@ void OrderIdLookups::on_engine_reply(const OrderIdReply& reply) {
     return;
   }
   Lookup& lookup = entry->second;
+  // No session has had an account with the initial epoch, so no fence is due.
   lookup.has_stale_reply |=
       (reply.epoch < lookup.min_epoch && !is_initial_epoch(lookup.min_epoch)) ||
       reply.day_number > lookup.day_number;
@@ -77,6 +76,9 @@ void OrderIdLookups::on_execution_page(std::uint64_t tag, EventSpan reports, Rep
 void OrderIdLookups::finish_lookup(Lookup& lookup, bool is_lower_bound) {
   if (lookup.has_stale_reply || lookup.day_number != context_.day.get_number()) {
     lookup.send_time = context_.now.monotonic + kRetryInterval;
+    if (context_.reference_data.get_risk_settings().has_engine_sets()) {
+      lookup.min_epoch = {};  // An engine may have left the set, and then gets no later fence.
+    }
   } else {
     queries_.report_highest_order_id(*lookup.account, lookup.highest_order_id, is_lower_bound);
     cancel_lookup(*lookup.account);
@@ -102,18 +104,23 @@ void OrderIdLookups::run_timers() {
 
 void OrderIdLookups::send_requests(std::uint64_t tag, Lookup& lookup) {
   const AccountId account_id = lookup.account->get_id();
+  const EngineSet engines = context_.get_all_engines() & EngineSet{lookup.scope.engines};
   lookup = {.account = lookup.account,
             .min_epoch = lookup.min_epoch,
+            .scope = lookup.scope,
             .send_time = MonotonicTime::max(),
             .day_number = context_.day.get_number(),
-            .unanswered_count = context_.engines.size()};
+            .unanswered_count = engines.count(),
+            .has_stale_reply = lookup.scope.day_number > context_.day.get_number()};
   if (lookup.min_epoch == Epoch{}) {
     // No account has this epoch, and the refusal has the current one.
     return sequencer_.send_message(
         AcquireRequest{.account_id = account_id, .expected_epoch = Epoch{UINT64_MAX}, .tag = tag});
   }
-  for (EngineLink& engine : context_.engines) {
-    engine.request_order_id({.account_id = account_id, .tag = tag});
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (engines[index]) {
+      context_.engines[index].request_order_id({.account_id = account_id, .tag = tag});
+    }
   }
 }
 

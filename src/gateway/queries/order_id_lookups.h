@@ -25,7 +25,7 @@ class OrderIdLookups {
   void cancel_lookup(const Account& account);
 
   /// Ignores the replies to Ownership's requests.
-  void on_acquire_reply(const AcquireReply& reply);
+  void on_acquire_reply(const AcquireReply& reply, const EngineScope& scope);
   void on_engine_reply(const OrderIdReply& reply);
   /// Ignores the pages of AccountQueries' replays.
   void on_execution_page(std::uint64_t tag, EventSpan reports, ReplayStatus status);
@@ -38,6 +38,7 @@ class OrderIdLookups {
   struct Lookup {
     const Account* account = nullptr;
     Epoch min_epoch{};        // 0 until the sequencer has replied.
+    EngineScope scope;        // Of that reply. No other engine has an id of its day.
     MonotonicTime send_time;  // Of the next request; the maximum while one is unanswered.
     // Of the newest requests to the engines.
     std::uint32_t day_number = 0;

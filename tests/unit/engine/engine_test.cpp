@@ -1,4 +1,5 @@
 #include "engine_fixture.h"
+#include "wire/engine_set_messages.h"
 
 namespace kestrel {
 namespace {
@@ -242,6 +243,30 @@ TEST_F(EngineTest, KillFenceCancelsOrdersOnlyOfEarlierEpochsAndGrantsNothing) {
   send_message(order);
   send_message(kill_fence, kGatewayB);
   EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 1U);
+}
+
+TEST_F(EngineTest, RemovalFromAnEngineSetReportsTheCountersAndRejectsOrdersUntilALaterFence) {
+  send_message(make_order(0, 1, Side::kBuy, 5, 100));
+  send_message(make_order(1, 1, Side::kSell, 4, 100));
+  set_market(1, 1, MarketPhase::kClosing);
+  send_command(2, EventType::kEngineSetChanged, kNoAccount,
+               EngineSetChange{.engines = 1, .next_engines = 1, .void_epoch = kFirstEpoch});
+  const auto counters = harness_.take_messages<FinalCounters>(make_sequencer_node()).at(0);
+  EXPECT_EQ(counters.engine_id, EngineId{1});
+  EXPECT_EQ(counters.net_reserved.units, 400U);
+  EXPECT_EQ(counters.execution_count, 1U);
+  set_market(3, 2, MarketPhase::kOpen);
+  restart_from_checkpoint();
+  take_responses();
+
+  send_stamp(3);
+  EnterRequest order = make_order(0, 1, Side::kBuy, 1, 100);
+  send_message(order);
+  EXPECT_THAT(take_responses(), ElementsAre("rejected:130 0/1 0 released 100"));
+  send_message(FenceRequest{.epoch = Epoch{3}});
+  order.epoch = Epoch{3};
+  send_message(order);
+  EXPECT_THAT(take_responses(), ElementsAre("accepted 0/1 1 released 0"));
 }
 
 TEST_F(EngineTest, SessionlessFenceRestatesNoOrder) {

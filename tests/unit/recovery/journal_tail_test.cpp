@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/setting_link.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -49,6 +50,24 @@ TEST(JournalTailTest, AppliesACreditMoveWholeOrNotAtAll) {
   const CompletedRequest* const request = requests.find_request({.request_id = RequestId{100}});
   ASSERT_NE(request, nullptr);
   EXPECT_EQ(request->sequence, deposit.sequence);
+}
+
+TEST(JournalTailTest, NarrowsAnEngineSetOnlyWithItsMarketOpen) {
+  const Genesis genesis{.accounts = {{AccountId{1}}}, .market = {.phase = MarketPhase::kClosed}};
+  RequestLog requests{genesis};
+  ExchangeState state{genesis, [](EventSpan /*events*/) {}};
+  const AuditedRequests audited_requests;
+  JournalTail tail{state, requests, audited_requests};
+  const StreamEvent change = make_event(
+      EventType::kEngineSetChanged, kNoAccount,
+      EngineSetChange{
+          .account_id = AccountId{1}, .is_batched = true, .engines = 1, .next_engines = 1});
+
+  tail.add_event(make_setting_link<EngineSetChange>(change));
+  tail.add_event(change);
+  EXPECT_EQ(state.get_risk_settings().get_engine_set(AccountId{1}).engines, kAllEngines);
+  tail.add_event(make_event(EventType::kMarketChanged, kNoAccount, MarketState{.day_number = 2}));
+  EXPECT_EQ(state.get_risk_settings().get_engine_set(AccountId{1}).engines, 1U);
 }
 
 }  // namespace
