@@ -164,6 +164,15 @@ but gave no report. The original run has no history, so that it had this cause r
 The bench now prints `execution_delay_ms`. Its wait had two more gaps, both with a lagging checker: the backlog used up the 20 s, and a trade report that was not read yet was not
 awaited. The wait now starts once the checker has caught up.
 
+## After the handover of slow replicas
+
+One machine now [sustains 6M orders/s](capacity.md). It has no network between replicas, and tells a replica's peers of its crash, so two questions remain:
+
+1. Now that a replica that lacks CPU time gives up its role, do separate machines carry 6M orders/s for 60 s, with no refusal and every shard checked?
+2. Does a silent power loss at 3M orders/s then cost no refusal and under 250 ms?
+
+Four engines did not carry 6M on these machines, so the cluster has 6 engines, 16 gateways and 8 load shards.
+
 ## What stands in the way
 
 A replica that is slow but alive keeps its role. Both runs at 6M orders/s with refusals had a leader that received half of its CPU time for seconds, beside a backup with at most 16% steal,

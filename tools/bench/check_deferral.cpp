@@ -41,37 +41,54 @@ std::uint64_t measure_available_memory() {
   return byte_count;
 }
 
-Result<> check_capacity(const Deployment& deployment, double request_count) {
+Result<> check_capacity(const fs::path& directory, double request_count) {
   const double memory_bytes = request_count * kBacklogBytesPerRequest / kMaxMemoryShare;
   const double disk_bytes = request_count * kDiskBytesPerRequest;
   std::error_code error;
+  const fs::path parent = fs::absolute(directory, error).parent_path();
   if (memory_bytes > static_cast<double>(measure_available_memory()) ||
-      disk_bytes > static_cast<double>(fs::space(deployment.get_directory(), error).available)) {
+      disk_bytes > static_cast<double>(fs::space(parent, error).available)) {
     return make_error("{:.0f} requests need {:.1f} GB of free memory and {:.1f} GB on disk",
                       request_count, memory_bytes / 1e9, disk_bytes / 1e9);
   }
   return {};
 }
 
+/// A fault can delete unread logs and extend the load, and a stress workload's volume is unknown.
+bool supports_deferral(const BenchOptions& options) {
+  return options.config_path.empty() && options.faults.empty() && !options.has_stress();
+}
+
+bool prefers_deferral(const BenchOptions& options, double request_count, RunTime end_time) {
+  return options.check_time == CheckTime::kAfter ||
+         (options.check_time == CheckTime::kAuto && supports_deferral(options) &&
+          request_count >= kMinDeferredRate * to_seconds(end_time));
+}
+
 }  // namespace
+
+bool will_defer_check(const BenchOptions& options, const fs::path& directory) {
+  const WorkloadConfig& workload = options.workload;
+  const double request_count = workload.rates.estimate_request_count(workload.end_time);
+  return options.trace_directory.empty() &&
+         prefers_deferral(options, request_count, workload.end_time) &&
+         check_capacity(directory, request_count);
+}
 
 Result<std::size_t> choose_deferred_bytes(const BenchOptions& options, const Deployment& deployment,
                                           const LoadPlan& plan) {
-  // A fault can delete unread logs and extend the load, and a stress workload's volume is unknown.
-  const bool is_supported =
-      options.config_path.empty() && options.faults.empty() && !options.has_stress();
-  const bool is_useful = plan.threads.front().cpu &&
-                         plan.request_count >= kMinDeferredRate * to_seconds(plan.end_time);
   const bool is_required = options.check_time == CheckTime::kAfter;
-  if (is_required && !is_supported) {
+  if (is_required && !supports_deferral(options)) {
     return make_error(
         "--check after excludes --config, --fault, --noisy-client and --workload with stress "
         "accounts");
   }
-  if (!is_required && !(options.check_time == CheckTime::kAuto && is_supported && is_useful)) {
+  if (!prefers_deferral(options, plan.request_count, plan.end_time) ||
+      (!is_required && !plan.threads.front().cpu)) {
     return 0;
   }
-  if (const Result<> capacity = check_capacity(deployment, plan.request_count); !capacity) {
+  if (const Result<> capacity = check_capacity(deployment.get_directory(), plan.request_count);
+      !capacity) {
     if (is_required) {
       return make_error("--check after: {}", capacity.error().message);
     }

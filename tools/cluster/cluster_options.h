@@ -10,6 +10,10 @@
 
 namespace kestrel {
 
+/// Above this many orders a second, two CPUs cannot run the standbys, nor one the sequencer's
+/// replicas. See journal/capacity.md.
+inline constexpr double kMaxNormalRate = 4e6;
+
 /// A profile and the overrides of it. An empty member keeps the profile's value.
 struct ClusterOptions {
   std::string profile = "small";
@@ -31,13 +35,14 @@ struct ClusterOptions {
   /// For callers that generate their own reference data.
   std::vector<GenesisAccount> accounts;
   std::vector<Instrument> instruments;
-  bool has_ring_clients = false;  // Clients use shared memory, which changes the best layout.
-  double expected_rate = 0;       // Orders a second; 0 if unknown.
-  bool is_benchmark = false;      // Then the accounts of `accounts_path` are test data too.
+  bool has_ring_clients = false;    // Clients use shared memory, which changes the best layout.
+  double expected_rate = 0;         // Orders a second; 0 if unknown.
+  bool is_benchmark = false;        // Then the accounts of `accounts_path` are test data too.
+  bool has_deferred_check = false;  // The bench's checker needs no CPU during the load.
 
-  /// Above this rate, two CPUs cannot run the standbys, nor one the sequencer's replicas. See
-  /// journal/capacity.md.
-  [[nodiscard]] bool is_high_rate() const { return has_ring_clients && expected_rate > 4e6; }
+  [[nodiscard]] bool is_high_rate() const {
+    return has_ring_clients && expected_rate > kMaxNormalRate;
+  }
   /// Only test accounts get broker logins, each of which spans unrelated accounts.
   [[nodiscard]] bool has_test_accounts() const { return is_benchmark || accounts_path.empty(); }
 };
