@@ -104,6 +104,72 @@ threads, taken from the nodes, moved the wait to the gateways: 461/1,242 with 8 
 **The targets are missed, and no system call was removed.** At 1M/s the six load threads spend 85% of their time in the kernel, and the gateways 82%, at about one
 send for two orders. A round trip of 180 leaves 160 sessions no time to batch, so it needs about twice those calls, and more CPUs than the host has.
 
+## The third round: the check runs after the load
+
+### The run that did not end
+
+The 60 s run at 6M orders/s without the feed was repeated with the threads' times sampled. It was no hang of the cluster. The checker had 1.3 CPUs of the 2.8 that it needs in the first 20 s, and its
+log feeder 0.3 of 0.7. Once the checker's backlog was full, the load threads waited for it, so the load took about 120 s. The feeder stayed at 0.25 to 0.46 CPUs, since it pauses while its queues are full,
+and the checker's memory grew to 38 GB of orders that awaited their records. From second 130 the checker's threads had ended, and the run was stopped at second 170, in the step in which one thread
+reads and checks the rest of the logs. So the single feeder was not the limit during the load, and a thread for each log would not have helped: the CPUs were full.
+
+### Options
+
+At 6M orders/s the background threads need 5.3 CPUs, and the checker and its feeder 3.4 more. The host has 7 for them.
+
+| Option | Verdict |
+|---|---|
+| A feeder thread for each log | Not built. It frees no CPU |
+| One feed book and one compression for a group | Not built. It frees at most 1.3 CPUs, and only where all replicas share a host |
+| Record a history, and verify that | It adds 800 MB/s to the disk that the nodes use |
+| Defer the checker, and read the logs during the load | It leaves the feeder's 0.7 CPUs, and needs 20 GB more |
+| Defer both, without knowing when a record was committed | Weaker: an order that spends a withdrawal that preceded it would pass |
+| **Defer both, and sample each log's commit position every 20 ms** | Chosen. It takes 0.2 CPUs, and 137 bytes of memory an order |
+
+Each sample marks the backlog as a batch of records would have, and the feeder later fills that batch. A reader of the files sees a commit about 30 ms late, so the check knows as much as
+before. The memory is touched in advance, which took 30 s for 56 GB on a new virtual machine. The check of 373M requests then takes 70 s.
+
+### Rings
+
+The optimized build, with the feed and the record, on a host that withheld at most 0.02 CPUs. No run had a violation or a refusal.
+
+| 6M orders/s; CPUs of standbys, load, background | Seconds | Accept p50, p99 | Round trip p99 | Send delay p99 | Feed delay p99 |
+|---|---|---|---|---|---|
+| 3, 5, 7 | 5 | 8.3, 66 | 20,070 | 19,866 | 29,491 |
+| **4, 5, 6** | 5 | 6.5, 56 | 800 | 736 | 845 |
+| 3, 6, 6 | 5 | 5.7, 98 | 461 | 346 | 8,397 |
+| 3, 6, 6; sustained | 60 | 6.5, 112 | 531 | 406 | 20,480 |
+
+A burst is 18M orders/s for 500 µs, which no part carries. Five load threads spread it out, so more of its wait is in the round trip and less in accept latency. The chosen layout is
+the only one whose feed keeps up.
+
+| 3M orders/s; two alternating runs of 6 s | % over 20 µs | Accept p99 | Feed delay p99 |
+|---|---|---|---|
+| The check during the load | 2.05, 2.64 | 32, 39 | 442, 365 |
+| **After it** | 1.27, 1.83 | 23, 28 | 368, 275 |
+| After it, with five engines and three standby CPUs | 1.44, 1.42 | 27, 27 | 291, 291 |
+
+The deferral alone removes 0.8 points. No order waited for the checker's CPUs, so it probably slowed their sibling hyperthreads and evicted shared caches.
+
+### Sockets
+
+With TCP clients and rings at 3M orders/s, a load thread spent 44% of its time in `send`, 21% in `recv` and 7% in `epoll_wait`, and a gateway 29% in `send` and 15% in `epoll_wait`. Two thirds of
+a `send` is the receiver's side of the loopback. The load threads' queue was the largest part of the round trip's tail, so they got two of the checker's CPUs. One run of 2 s each:
+
+| Nodes, rate | Change | Accept p50, p99 | Round trip p50, p99 | Send delay p99 |
+|---|---|---|---|---|
+| Rings, 3M/s | None: 6 load threads | 20, 80 | 410, 1,088 | 755 |
+| | **8 load threads** | 20, 75 | 346, 858 | 429 |
+| | Also Reno instead of the host's BBR | 19, 73 | 346, 774 | 406 |
+| | Also two sockets a poll, earlier writes, and batches of 100 µs | 20, 262 | 285, 800 | 461 |
+| | Reno; 9 gateways, 3 CPUs for their writes, 7 load threads, batches of 100 µs | 20, 76 | 480, 1,114 | 416 |
+| UDP, 1M/s | None | 51, 157 | 403, 973 | 416 |
+| | Reno; 9 load threads | 62, 184 | 384, 1,075 | 171 |
+| | Also no batches, and 70% for writes | 68, 187 | 349, 973 | 149 |
+| UDP, 3M/s | Reno; 8 load threads | 92, 288 | 640, 1,843 | 339 |
+
+The congestion control is the operator's choice, so it stays. Over UDP a faster client only moves the wait to the gateways.
+
 ## `fsync` mode
 
 One run of 2 s each, on a host that withheld 0.2 to 0.4 CPUs. Nothing was changed.

@@ -171,9 +171,28 @@ One machine now [sustains 6M orders/s](capacity.md). It has no network between r
 1. Now that a replica that lacks CPU time gives up its role, do separate machines carry 6M orders/s for 60 s, with no refusal and every shard checked?
 2. Does a silent power loss at 3M orders/s then cost no refusal and under 250 ms?
 
-Four engines did not carry 6M on these machines, so the cluster has 6 engines, 16 gateways and 8 load shards.
+Four engines did not carry 6M on these machines, so the cluster has 6 engines, 16 gateways and 8 load shards. It was used once, for 28 core-hours, with the quick build. Its 48
+machines had 0 to 76% steal, so 11 of them ran the gateways. Round trips are in ms, as the range over the shards. No run had a violation.
+
+| Run | Steal of the sequencer's replicas | Sent | p50 | p99 | Unavailable | Shards checked in full |
+|---|---|---|---|---|---|---|
+| 6M, 60 s | 1%, 45%, 55% | 5.99M | 23 to 76 | 786 to 2,228 | 20% | 8 of 8 |
+| 6M, 60 s | 0%, 12%, 12% | 6.00M | 19 to 63 | 839 to 4,037 | 0.06%, mostly `expired` | 8 of 8 |
+| 3M, 55 s, three power losses | 1%, 3%, 16% | 3.00M | 14 to 60 | 331 to 485 | 0.02%, all `stream_gap` | 4 of 6; [two lost engine logs](bugs/remote-log-trimmed.md) |
+
+**Neither answer is yes.** In the first run the replica with 55% steal won an election at second 20 and led until second 44, because a handover needed both backups to be
+faster than it. Nearly all refusals came in or just after that time. The second run had 11 changes of leader, and its refusals came in two periods of about 8 s.
+
+| Power loss of | Longest round trip or outage, ms | Longest round trip in the three seconds before | Refusals |
+|---|---|---|---|
+| An engine's leader | 744 to 814 | 997 to 1,243 | They were ending; a gateway had 51% steal |
+| A gateway | 468 to 784 | 208 to 290 | 0 |
+| The sequencer's leader | 297 | 240 to 312 | 0 |
+
+Without a fault, no second's longest round trip was under 187 ms. So these machines cannot resolve 250 ms, except that a gateway's loss exceeds it: its clients wait
+300 ms for silence.
 
 ## What stands in the way
 
-A replica that is slow but alive keeps its role. Both runs at 6M orders/s with refusals had a leader that received half of its CPU time for seconds, beside a backup with at most 16% steal,
-and one slow engine pauses sessions for all engines. Such a leader [now hands over](starved-replicas.md); these runs precede that.
+Steal time. Every gateway trades on every engine, and a session stops while its window at any engine is full, so the slowest machine sets the tail. A slow replica now [gives up its
+role](starved-replicas.md), but a slow gateway keeps its sessions, and a group with two slow replicas has no fast quorum. Machines with dedicated CPUs were not available.

@@ -61,6 +61,24 @@ TEST(LayoutTest, HighRateTakesAGatewaysCpuForTheStandbysAndLeavesTheSequencersLe
   }
 }
 
+TEST(LayoutTest, DeferredCheckGivesItsCpusToTheStandbysOrTheLoadThreads) {
+  ClusterOptions options{.profile = "pinned", .expected_rate = 3e6, .has_deferred_check = true};
+  const Deployment tcp_deployment = plan_for_cpus(options, 32).value();
+  EXPECT_EQ(tcp_deployment.load_generator_cpus.size(), 8U);
+  EXPECT_EQ(tcp_deployment.background_cpus.size(), 4U);
+
+  options.has_ring_clients = true;
+  options.expected_rate = 6e6;
+  const Deployment ring_deployment = plan_for_cpus(options, 32).value();
+  std::set<std::optional<int>> standby_cpus;
+  for (const NodeConfig& node : ring_deployment.nodes) {
+    if (node.id.role == Role::kEngine && node.id.replica_index == 2) {
+      standby_cpus.insert(node.cpu);
+    }
+  }
+  EXPECT_EQ(standby_cpus.size(), 4U);
+}
+
 TEST(LayoutTest, CpusNearDeviceInterruptsComeLast) {
   constexpr std::string_view kInterrupts = R"(    CPU0  CPU1  CPU2  CPU3  CPU4  CPU6
  24:     0     0     0     0     7     0  PCI-MSI 1-edge  network
