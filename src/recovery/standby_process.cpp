@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "admin/audit/audit_mirror.h"
@@ -32,6 +33,7 @@ using namespace standby;
 constexpr const char* kCopyPath = "/internal/v1/standby-copy";
 constexpr WorkerPool kCopyPool{1};  // CopySource is for one thread.
 constexpr std::uint64_t kMaxReplySize = 8 << 20;
+constexpr std::size_t kMinPrefetchSize = 64 << 10;  // A smaller reply is applied within 2 ms.
 constexpr Duration kRequestTimeout = 1s;
 /// A replica reads a whole checkpoint before it answers, so the timeout grows after each failure.
 constexpr int kMaxTimeoutFactor = 16;
@@ -39,6 +41,14 @@ constexpr Duration kMinRequestInterval = 10ms;  // A replica writes its log this
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kAuditInterval = 250ms;
+
+std::uint64_t count_entries(Bytes entries) {
+  std::uint64_t count = 0;
+  while (consume_entry(entries)) {
+    ++count;
+  }
+  return count;
+}
 
 /// Connects a Follower to the network, the clock and the operator.
 class StandbyProcess {
@@ -110,6 +120,14 @@ class StandbyProcess {
   }
 
  private:
+  /// One request to a replica.
+  struct Transfer {
+    NodeId node_id;
+    CopyRequest request;
+    MonotonicTime send_time;
+    std::future<Result<std::string>> body;  // Its destructor waits for a request that has started.
+  };
+
   Result<> copy_next_part() {
     if (!disk_) {
       return make_error("the promotion record was removed; restart the standby to follow again");
@@ -131,8 +149,12 @@ class StandbyProcess {
 
   Result<> copy_from_replica(const NodeConfig& node) {
     const CopyRequest request = follower_->make_request(kMaxReplySize);
-    const MonotonicTime send_time = read_clocks().monotonic;
-    const auto body = send_copy_request(node, request);
+    if (!prefetch_ || prefetch_->node_id != node.id || prefetch_->request != request) {
+      prefetch_.reset();
+      prefetch_ = start_transfer(node, request, std::launch::deferred);
+    }
+    const MonotonicTime send_time = prefetch_->send_time;
+    const auto body = std::exchange(prefetch_, std::nullopt)->body.get();
     KESTREL_RETURN_IF_ERROR(body);
     Bytes payload = std::as_bytes(std::span{*body});
     const auto header = consume_value<ReplyHeader>(payload);
@@ -150,14 +172,27 @@ class StandbyProcess {
           "the cluster's current files",
           header->generation);
     }
+    // At 3M orders/s, a transfer and its application each take half of the time.
+    if (header->kind == ReplyKind::kEntries && payload.size() >= kMinPrefetchSize) {
+      CopyRequest next_request = request;
+      next_request.next_index += count_entries(payload);
+      prefetch_ = start_transfer(node, next_request, std::launch::async);
+    }
+    const MonotonicTime apply_time = read_clocks().monotonic;
     if (auto result = follower_->apply_reply(*header, payload); !result) {
       follower_.reset();
       return result;
     }
+    apply_microseconds_.add((read_clocks().monotonic - apply_time) / 1us);
     received_bytes_.add(payload.size());
     checkpoint_count_.add(header->kind == ReplyKind::kCheckpoint ? 1 : 0);
     tracker_.on_reply(send_time, *header, payload.size(), follower_->get_synced_sequence());
     return {};
+  }
+
+  Transfer start_transfer(const NodeConfig& node, const CopyRequest& request, std::launch policy) {
+    return {node.id, request, read_clocks().monotonic,
+            std::async(policy, &StandbyProcess::send_copy_request, this, std::cref(node), request)};
   }
 
   Result<std::string> send_copy_request(const NodeConfig& node, const CopyRequest& request) {
@@ -203,7 +238,8 @@ class StandbyProcess {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Follower> follower_;
   SourceTracker tracker_;
-  std::array<Link, kReplicaCount> links_;
+  std::array<Link, kReplicaCount> links_;  // Of the only Transfer in progress.
+  std::optional<Transfer> prefetch_;       // The expected next request.
   unsigned next_recorded_generation_ = 0;
 
   std::mutex mutex_;  // Guards the next two members.
@@ -219,6 +255,8 @@ class StandbyProcess {
       metrics_.add_gauge("standby_audit_failing", "1 while no admin node's record can be copied");
   Metric& received_bytes_ =
       metrics_.add_counter("standby_received_bytes_total", "Entries, events and checkpoints");
+  Metric& apply_microseconds_ = metrics_.add_counter(
+      "standby_apply_microseconds_total", "Time spent in applying and syncing what was received");
   Metric& checkpoint_count_ = metrics_.add_counter(
       "standby_received_checkpoints_total", "Times the source had trimmed the next log entry");
   Metric& failure_count_ =

@@ -55,7 +55,9 @@ Follower::Follower(Disk& disk, const ClusterConfig& config, const Genesis& genes
       start_sequence_{get_generation_range(genesis.generation).after} {}
 
 CopyRequest Follower::make_request(std::uint64_t max_size) const {
-  return {context_.genesis.id, log_end_.index + 1, get_missing_range(), max_size};
+  const SequenceRange range = get_missing_range();
+  return {context_.genesis.id, log_end_.index + 1, range.is_empty() ? SequenceRange{} : range,
+          max_size};
 }
 
 Result<> Follower::apply_reply(const ReplyHeader& header, Bytes payload) {

@@ -16,6 +16,8 @@ struct CopyRequest {
   std::uint64_t next_index = 0;  // Of the log entry that the standby needs.
   SequenceRange journal_range;   // Unless it is empty, the standby needs these events instead.
   std::uint64_t max_size = 0;    // Entries or events end at the first that reaches this size.
+
+  bool operator==(const CopyRequest&) const = default;
 };
 
 enum class ReplyKind : std::uint8_t {

@@ -113,6 +113,7 @@ def main() -> None:
             figures = {"median_lag_ms": lags[len(lags) // 2], "max_lag_ms": lags[-1],
                        "disconnect_ms": 1000 * (loss_time - start_time),  # A part of lost_ms.
                        "checkpoints": standby.fetch_metric("standby_received_checkpoints_total"),
+                       "apply_s": standby.fetch_metric("standby_apply_microseconds_total") / 1e6,
                        "received_mb": standby.fetch_metric("standby_received_bytes_total") / 1e6}
         report = json.loads(bench.communicate()[0])
         if not options.without_standby:
