@@ -30,6 +30,8 @@ Bytes CheckpointImage::get_state() const {
   Bytes remainder = Bytes{bytes}.subspan(sizeof(LogCursor));
   std::uint64_t view_count = 0;
   load_field(remainder, view_count);
+  KESTREL_ASSERT(view_count <= remainder.size() / sizeof(LogPosition),
+                 "a checkpoint of {} bytes has {} views", bytes.size(), view_count);
   return remainder.subspan(view_count * sizeof(LogPosition));
 }
 

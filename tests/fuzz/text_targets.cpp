@@ -2,6 +2,7 @@
 #include "admin/actions/issue_time.h"
 #include "admin/actions/request_id.h"
 #include "config/credentials.h"
+#include "config/engine_set.h"
 #include "config/names.h"
 #include "config/reference_csv.h"
 #include "config/spreadsheet_number.h"
@@ -64,7 +65,7 @@ Seeds make_csv_seeds() {
           to_buffer("symbol\ttick_size\treference_price\tlower_band\tupper_band\tengine\n"
                     "AAA\t0.01\t10\t9\t11\t1\nBBB\t0.01\t10\t\t\t\n"),
           to_buffer("account_id,balance,mode,firm,firm_limit,logins,cancel_on_disconnect,killed,"
-                    "restricted_symbols\n1,5,net,F,9,A:0 B,true,false,AAA\n"),
+                    "restricted_symbols,engines\n1,5,net,F,9,A:0 B,true,false,AAA,0 1\n"),
           to_buffer("username,password,account_ids\nA,SECRET,1 2\n")};
 }
 
@@ -109,6 +110,10 @@ void run_admin_texts(Bytes input) {
     std::ignore = admin::has_random_form(text);
     std::ignore = admin::make_request_key(text, "FIRM");
   }
+  if (const auto engines = parse_engine_set(text)) {
+    KESTREL_ASSERT(parse_engine_set(format_engine_set(*engines)).value() == *engines, "text is {}",
+                   text);
+  }
   std::ignore = parse_username(text);
   std::ignore = parse_firm_name(text);
 }
@@ -118,7 +123,8 @@ Seeds make_admin_text_seeds() {
   std::memset(other_key.data(), 1, other_key.size());
   return {to_buffer(admin::format_issue_time({1, LogTime{2h}, 3})),
           to_buffer(admin::derive_operator_token(other_key, {}, "id")),
-          to_buffer("auto-20270108-" + std::string(32, 'a')), to_buffer("Firm-1")};
+          to_buffer("auto-20270108-" + std::string(32, 'a')), to_buffer("Firm-1"),
+          to_buffer("0, 2 31")};
 }
 
 }  // namespace
