@@ -202,8 +202,10 @@ void OrderTracker::apply_report(Order& order, const ouch::Replaced& report) {
 
 void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
   // No request has asked for such a Cancel: this adapter or its client library has sent it.
+  const std::optional<Quantity> limit = order.get_open_quantity_limit();
   const bool is_disconnect_cancel =
-      report.reason == CancelReason::kUser && !order.get_open_quantity_limit();
+      report.reason == CancelReason::kUser &&
+      (!limit || (*limit > 0 && report.quantity >= order.open_quantity));
   const bool is_collared = report.reason == CancelReason::kReservePrice && order.terms.is_market();
   const char* reason_name =
       is_collared ? "market_collar"

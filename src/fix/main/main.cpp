@@ -46,6 +46,20 @@ struct Options {
 
 std::atomic<bool> is_stop_requested{false};
 
+/// Delivers several batches, which then share one commit. Returns whether no input is left.
+bool deliver_client_events(TcpServer& server, ConnectionHandler& handler, LoopClock& clock) {
+  constexpr int kMaxBatchCount = 16;
+  BatchStatus status = BatchStatus::kEmpty;
+  for (int count = 0; count < kMaxBatchCount; ++count) {
+    status = server.deliver_events(handler, clock);
+    if (status == BatchStatus::kEmpty ||
+        (status == BatchStatus::kPartial && !server.has_pending_connections())) {
+      break;
+    }
+  }
+  return status != BatchStatus::kFull;
+}
+
 /// `Handler` is Adapter or DropCopyServer. `arguments` are the last of its constructor.
 template <typename Handler>
 Result<> serve_clients(AdapterContext& context, const SystemRuntime& runtime, TcpServer& server,
@@ -67,7 +81,7 @@ Result<> serve_clients(AdapterContext& context, const SystemRuntime& runtime, Tc
     const Duration timeout = adapter.has_pending_work() ? 0ms : Adapter::kTimerInterval;
     ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
     adapter.start_round();
-    if (server.deliver_events(handler, clock) != BatchStatus::kFull) {
+    if (deliver_client_events(server, handler, clock)) {
       adapter.on_input_drained();
     }
     if (is_stopping) {

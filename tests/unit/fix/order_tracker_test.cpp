@@ -86,6 +86,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
     output_.push_back(fmt::format("{}{} {} {} {}/{}", get_text(kMsgType), get_text(kExecType),
                                   get_text(kClOrdId), get_text(kOrdStatus), get_text(kCumQty),
                                   get_text(kLeavesQty)));
+    texts_.push_back(get_text(kText));
     times_.push_back(get_text(kTransactTime));
   }
 
@@ -105,6 +106,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
   Epoch account_epoch_{};
   std::optional<Epoch> prior_epoch_;
   std::vector<std::string> output_;
+  std::vector<std::string> texts_;
   std::vector<std::string> times_;
   OrderTracker tracker_{store_, now_, *this};
   Order order_ = store_.create_order(make_entry(1, 10), make_terms(make_entry(1, 10), "a"));
@@ -213,6 +215,13 @@ TEST_F(OrderTrackerTest, SelfTradeDecrementConfirmsNoReduction) {
   tracker_.on_modified({.order_id = OrderId{1}, .quantity = 5});
   EXPECT_THAT(collect_output(),
               ElementsAre("cancel 1 to 6", "8D a E 0/5", "rename 1", "85 b 0 0/5"));
+}
+
+TEST_F(OrderTrackerTest, CancelOnDisconnectIsNotTakenForAPendingReduction) {
+  request_reduction(6);
+  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 10, .reason = CancelReason::kUser});
+  EXPECT_THAT(collect_output(), ElementsAre("cancel 1 to 6", "84 a 4 0/0", "9 b 4 /"));
+  EXPECT_EQ(texts_.front(), "system");
 }
 
 TEST_F(OrderTrackerTest, RecoveryRepeatsOrConfirmsAReduction) {
