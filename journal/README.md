@@ -50,6 +50,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [FIX: the dictionary, trading days and slices](fix-conformance.md)
 - [FIX sessions: explicit acknowledgments, an own session layer, and simulation](fix-sessions.md)
 - [FIX: the trading day of a request](fix-trading-days.md)
+- [FIX for brokers: many accounts, and 5,000 sessions](fix-brokers.md)
 
 ## Replication and channels
 

@@ -164,6 +164,8 @@ Database::Database(const std::filesystem::path& path, Durability durability)
   connection_.exec("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL");
   connection_.exec(durability == Durability::kFsync ? "PRAGMA synchronous = FULL"
                                                     : "PRAGMA synchronous = NORMAL");
+  // A round dirties about five pages for each account. The default of 2 MiB would spill them.
+  connection_.exec("PRAGMA cache_size = -65536");
   const int version = connection_.execAndGet("PRAGMA user_version").getInt();
   if (version >= 0 && version < kSchemaVersion) {
     connection_.exec(fmt::format(

@@ -4,11 +4,13 @@ import contextlib
 import os
 import pathlib
 import statistics
+import threading
 import time
 
 import pytest
 
-from support.fix import Adapter, make_order, open_connections
+from support.fix import Adapter, log_on, make_order, open_connections
+from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, open_session
 from support.waiting import wait_until
 
@@ -95,3 +97,32 @@ def test_print_session_scaling(start_exchange, run_index: int, session_count: in
               f"{resident_mib:.0f} MiB; round trip {round_trips};",
               f"one order each {measure_seconds(enter_all_orders):.2f} s;",
               f"failover {measure_seconds(fail_over_all):.2f} s")
+
+
+@pytest.mark.parametrize("account_count", [1, 256])
+@pytest.mark.parametrize("run_index", range(3))
+def test_print_throughput(start_exchange, run_index: int, account_count: int) -> None:
+    """The client encodes its orders in advance, and only counts the reports."""
+    def count_reports() -> None:
+        report_count, data = 0, b""
+        while report_count < order_count:
+            data = data[-6:] + connection.socket.recv(1 << 20)
+            report_count += data.count(b"\x01150=0\x01")
+
+    order_count = 100_000
+    account_ids = range(1, account_count + 1)
+    cluster = start_exchange(account_ids=range(1, 257), balance=10**15)
+    login = RiskDesk(cluster).apply_action("login create BROKER", *account_ids)
+    cluster.passwords["BROKER"] = login["password"]
+    with contextlib.closing(Adapter(cluster)) as adapter:
+        connection = log_on(adapter, login="BROKER")
+        connection.wait_until_recovered()
+        orders = b"".join(connection.encode_message(
+            make_order(index, Account=account_ids[index % account_count]))
+            for index in range(order_count))
+        start_cpu_seconds = read_process_usage(adapter)[0]
+        threading.Thread(target=connection.socket.sendall, args=[orders]).start()
+        seconds = measure_seconds(count_reports)
+        cpu_seconds = read_process_usage(adapter)[0] - start_cpu_seconds
+        print(f"\nrun {run_index}, {account_count} accounts: {order_count / seconds:.0f} orders/s;",
+              f"{cpu_seconds / order_count * 1e6:.0f} us of CPU an order")
