@@ -73,9 +73,8 @@ def test_print_session_scaling(start_exchange, run_index: int, session_count: in
             connection.expect_message(ExecType=0)
 
     def fail_over_all() -> None:
-        count = adapter.fetch_metric("fix_recoveries_total") + session_count
         cluster.gateways[0].kill()
-        wait_until(lambda: adapter.fetch_metric("fix_recoveries_total") >= count
+        wait_until(lambda: cluster.gateways[1].fetch_metric("tcp_connections") >= session_count
                    and adapter.fetch_metric("fix_unready_sessions") == 0)
 
     idle_seconds = 5
