@@ -9,7 +9,7 @@
 #include "core/time.h"
 
 // The datagrams of a channel, which are called segments. Each direction numbers the messages of a
-// session from 1. docs/channels.md describes the protocol.
+// session from 1. README.md describes the protocol.
 
 namespace kestrel {
 

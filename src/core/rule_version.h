@@ -7,12 +7,12 @@ namespace kestrel {
 /// The rules by which committed input is applied, and the formats of messages and files. A leader
 /// logs the active version, so that a stored log keeps its results. Each version includes the
 /// earlier ones. This is the only switch for a changed rule or format: a release adds at most one
-/// version, and no message gets a flag for that purpose. See docs/formats.md.
+/// version, and no message gets a flag for that purpose. See src/wire/README.md.
 enum class RuleVersion : std::uint8_t {
   kInitial,
   kEntryStamps,  // An engine's output for a gateway starts with an EntryStamp.
   kViewGaps,     // A view's first entry calls Application::on_view_started.
-  kRelease040,   // See docs/formats.md.
+  kRelease040,   // See src/wire/README.md.
 };
 
 inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kRelease040;

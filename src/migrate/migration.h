@@ -8,7 +8,7 @@
 #include "config/deployment.h"
 
 // Converts data of format 1, which no role reads. One replica cannot know which of its entries are
-// committed, so a group's three directories are converted together. See docs/storage.md.
+// committed, so a group's three directories are converted together. See src/storage/README.md.
 
 namespace kestrel::migrate {
 

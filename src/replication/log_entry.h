@@ -8,7 +8,7 @@
 #include "replication/state_machine.h"
 
 // A log is a sequence of unaligned entries, equal in memory, in files and in datagrams. An entry
-// holds one command; what rarely changes is in occasional context entries. See docs/storage.md.
+// holds one command; what rarely changes is in context entries. See src/storage/README.md.
 
 namespace kestrel {
 

@@ -21,7 +21,7 @@ enum class HistoryCheck : std::uint8_t {
 };
 
 /// One member of a group of three that applies the same commands in the same order. A command that
-/// any member has applied is committed. docs/replication.md describes the protocol.
+/// any member has applied is committed. README.md describes the protocol.
 class Replica {
  public:
   /// Does not call `state_machine`: loading and replay start in the first on_poll.

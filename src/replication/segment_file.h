@@ -7,7 +7,7 @@
 #include "storage/disk.h"
 
 // The content of one log segment: a header, and then blocks that each encode a run of entries. In
-// version 2, the entries follow the header as they are. See docs/storage.md. Everything here
+// version 2, the entries follow the header as they are. See src/storage/README.md. Everything here
 // blocks.
 
 namespace kestrel::replication {

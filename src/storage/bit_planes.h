@@ -6,7 +6,7 @@
 #include "core/bytes.h"
 
 // Compresses rows of one size by omitting each bit position that no row of a group changes. It
-// needs no schema, and has no branch that depends on a single row. See docs/storage.md.
+// needs no schema, and has no branch that depends on a single row. See README.md.
 
 namespace kestrel {
 

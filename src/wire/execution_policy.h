@@ -8,7 +8,7 @@ namespace kestrel {
 
 /// How an order may execute, and for how long it rests. The gateway's decoder makes it, a request
 /// carries it, and the engine obeys it. An order flag is added here. The byte is stored in logs,
-/// and docs/formats.md allocates its bits.
+/// and README.md allocates its bits.
 class ExecutionPolicy {
  public:
   enum class Lifetime : std::uint8_t { kDay, kImmediateOrCancel, kFillOrKill };

@@ -8,7 +8,7 @@
 #include "core/ids.h"
 #include "wire/soup.h"
 
-/// The SoupBinTCP extensions by which a client numbers its logins. See docs/protocol.md.
+/// The SoupBinTCP extensions that number a client's logins. See src/gateway/session/README.md.
 namespace kestrel::soup {
 
 /// A session name holds a run in nine digits of base 36.

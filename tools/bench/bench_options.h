@@ -21,7 +21,7 @@ struct Shard {
   std::size_t count = 1;
 };
 
-/// Validated options of one run. docs/bench.md describes them.
+/// Validated options of one run. README.md describes them.
 struct BenchOptions {
   ClusterOptions cluster;
   std::filesystem::path config_path;        // Selects a running cluster instead of `cluster`.

@@ -21,7 +21,7 @@ struct RunRecord {
   std::optional<Error> cluster_error;  // A node had exited or was unhealthy after the load.
 };
 
-/// docs/bench.md lists the members. The run has failed unless "failures" is empty.
+/// README.md lists the members. The run has failed unless "failures" is empty.
 using Report = nlohmann::ordered_json;
 
 [[nodiscard]] Report build_report(const RunRecord& run);

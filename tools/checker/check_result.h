@@ -85,7 +85,7 @@ struct CheckResult {
 /// Returns a summary of several lines that names the sources checked and lists the violations.
 [[nodiscard]] std::string format_result(const CheckResult& result);
 
-/// Lets nlohmann::json convert a result. See docs/history-format.md.
+/// Lets nlohmann::json convert a result. See README.md.
 void to_json(nlohmann::json& output, const CheckResult& result);
 
 /// Converts a result without loss, for another process of the same build.

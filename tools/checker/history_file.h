@@ -8,7 +8,7 @@
 #include "core/ids.h"
 #include "core/result.h"
 
-// The container format of a recorded history. See docs/history-format.md.
+// The container format of a recorded history. See README.md.
 
 namespace kestrel::history {
 

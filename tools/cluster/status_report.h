@@ -12,7 +12,7 @@ namespace kestrel {
 [[nodiscard]] std::string format_status_table(const Deployment& deployment,
                                               std::span<const NodeStatus> statuses);
 
-/// Returns one object, whose members docs/configuration.md lists.
+/// Returns one object, whose members README.md lists.
 [[nodiscard]] std::string format_status_json(const Deployment& deployment,
                                              std::span<const NodeStatus> statuses,
                                              const std::optional<Error>& config_error);

@@ -6,7 +6,7 @@
 #include "core/result.h"
 #include "stream/event_ring.h"
 
-// Frame-of-reference encoding of events; see docs/stream.md. All events of a payload have the
+// Frame-of-reference encoding of events; see src/stream/README.md. All events of a payload have the
 // same encoded size, so any one can be decoded without the others.
 
 namespace kestrel {

@@ -11,7 +11,7 @@
 
 // A journal file is a JournalFileHeader and blocks. A closed one continues with the pages of the
 // account index, the table of those pages, the table of the blocks, and a JournalFileFooter. Every
-// byte follows from the events, so replicas have identical files. See docs/stream.md.
+// byte follows from the events, so replicas have identical files. See src/stream/README.md.
 
 namespace kestrel {
 
