@@ -151,6 +151,8 @@ the only one whose feed keeps up.
 
 The deferral alone removes 0.8 points. No order waited for the checker's CPUs, so it probably slowed their sibling hyperthreads and evicted shared caches.
 
+The engines' UDP send threads polled every millisecond with nothing to send, which took 0.13 CPUs in these runs. They now sleep after 100 ms.
+
 ### Sockets
 
 With TCP clients and rings at 3M orders/s, a load thread spent 44% of its time in `send`, 21% in `recv` and 7% in `epoll_wait`, and a gateway 29% in `send` and 15% in `epoll_wait`. Two thirds of

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxBatchSize = 256;
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 1ms;
+constexpr Duration kMaxPollDuration = 100ms;  // An engine on rings normally sends nothing.
 constexpr std::size_t kMaxTaskCount = 64;
 constexpr MessageKind kTaskKind = kPathProbeKind;  // Only a UdpSender itself sends probes.
 
@@ -34,7 +35,7 @@ BackgroundSender::BackgroundSender(const FileDescriptor& bound_socket,
     : wakeup_{wakeup},
       ring_memory_{std::make_unique<decltype(ring_memory_)::element_type>()},
       producer_{ring_memory_->bytes},
-      consumer_{ring_memory_->bytes, wakeup == Wakeup::kByCaller},
+      consumer_{ring_memory_->bytes, /*can_sleep=*/true},
       sender_{bound_socket, identity, thread_metrics_},
       thread_{[this](const std::stop_token& stop_token) { run_thread(stop_token); }} {
   ::pthread_setname_np(thread_.native_handle(), thread_name);
@@ -60,6 +61,9 @@ void BackgroundSender::send(const OutboundDatagram& datagram, const SocketAddres
   append_bytes(header_buffer_, std::as_bytes(std::span{&header, 1}));
   append_bytes(header_buffer_, datagram.header);
   push_record(datagram.kind, header_buffer_, datagram.body);
+  if (wakeup_ == Wakeup::kByTimer) {
+    flush();
+  }
 }
 
 void BackgroundSender::run_task(Transport::SendTask task) {
@@ -123,7 +127,7 @@ void BackgroundSender::run_thread(const std::stop_token& stop_token) {
 }
 
 void BackgroundSender::wait_for_records(std::uint32_t wakeup_count, Duration idle_duration) {
-  if (wakeup_ == Wakeup::kByTimer) {
+  if (wakeup_ == Wakeup::kByTimer && idle_duration < kMaxPollDuration) {
     std::this_thread::sleep_for(std::clamp(idle_duration, kMinPollInterval, kMaxPollInterval));
     return;
   }

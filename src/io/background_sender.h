@@ -19,7 +19,9 @@ class BackgroundSender {
  public:
   enum class Wakeup : std::uint8_t {
     kByCaller,  // `flush` wakes the thread, with a system call.
-    kByTimer,   // The caller makes no system call, and a datagram waits for up to 1 ms.
+    /// A datagram waits for up to 1 ms. The caller makes a system call only after 100 ms without
+    /// one.
+    kByTimer,
   };
 
   /// `bound_socket` must outlive the sender.
