@@ -9,7 +9,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
-- [remote-log-trimmed](remote-log-trimmed.md): a slow load machine loses the engines' logs, and the bench fails
 
 ## Partly fixed
 
@@ -379,6 +378,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [references-3](references-3.md): the FIX adapter applies an expired imported order's cancel to the next day's order
 - [refills-1](refills-1.md): the Python client's deferral of signals broke three kinds of handler
 - [refills-4](refills-4.md): the manual misdescribed a raise of the rate limit just after a reduction
+- [remote-log-trimmed](remote-log-trimmed.md): a slow load machine loses the engines' logs, and the bench fails
 - [renewals-1](renewals-1.md): a sequencer's leader change revived an order that an end marker declared dead
 - [renewals-2](renewals-2.md): `IFEPOCH` with the epoch of a kill was rejected at the same gateway
 - [repeated-import-and-roll](repeated-import-and-roll.md): step 6 of a new generation omitted what an import and a day start need

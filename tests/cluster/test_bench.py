@@ -8,6 +8,7 @@ import pathlib
 import select
 import shutil
 import signal
+import struct
 import subprocess
 
 import pytest
@@ -15,6 +16,7 @@ import pytest
 from support.bench import SHORT_LOAD, run_bench, sum_metric
 from support.cluster import KESTREL, Cluster, run_kestrel
 from support.risk_desk import RiskDesk
+from support.session import LARGE_ACCOUNT_IDS, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_until
 
 # Gives the load's sessions a silence_timeout of 1.5 s, so a gateway's stall causes no failover.
@@ -197,8 +199,26 @@ def test_remote_engine_log_survives_the_loss_of_its_replica(start_cluster, tmp_p
         assert "engine_logs" in run.result()["check"]["checked_sources"]
 
 
+def test_replica_keeps_its_log_for_each_of_two_checkers_with_equal_filters(start_exchange):
+    cluster = start_exchange(f"replication.checkpoint_interval_bytes={1 << 16}",
+                             f"replication.segment_bytes={1 << 17}")
+    replica = cluster.nodes["engine-0-2"]
+    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+
+    def fetch_page_status(client_id, first_index):
+        query = struct.pack("<QIIQ", first_index, 1, 0, client_id)
+        return replica.send_request("POST", "/internal/v1/engine-log", query)[0]
+
+    first_segment_path = min(replica.data_directory.glob("*.entries"))
+    assert fetch_page_status(client_id=1, first_index=1) == 200
+    assert fetch_page_status(client_id=2, first_index=1 << 40) == 200
+    session.generate_trade_reports(40_000)
+    wait_until(lambda: not first_segment_path.exists(), "the trim of the log")
+    assert fetch_page_status(client_id=1, first_index=1) == 200
+
+
 @pytest.mark.parametrize("role, path, body", [
-    ("engine", "engine-log", "short"), ("engine", "engine-log", "\0" * 16),
+    ("engine", "engine-log", "short"), ("engine", "engine-log", "\0" * 24),
     ("sequencer", "stream-check", "[1]")])
 def test_checker_routes_refuse_a_malformed_query(start_cluster, role, path, body):
     node = start_cluster().get_nodes(role)[0]

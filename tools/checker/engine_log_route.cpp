@@ -98,11 +98,10 @@ class PageServer {
 
   Result<ByteBuffer> serve_query(const EngineLogQuery& query) {
     const std::scoped_lock lock{mutex_};
-    const std::pair key{query.accounts.modulus, query.accounts.remainder};
-    if (clients_.size() == kMaxClientCount && !clients_.contains(key)) {
+    if (clients_.size() == kMaxClientCount && !clients_.contains(query.client_id)) {
       return make_error("{} checkers are already reading this log", kMaxClientCount);
     }
-    Client& client = clients_[key];
+    Client& client = clients_[query.client_id];
     client.first_index = query.first_index;
     client.deadline = read_clocks().monotonic + kClientTimeout;
     if (!thread_.joinable()) {
@@ -147,7 +146,7 @@ class PageServer {
 
   std::mutex mutex_;  // Guards the next two members.
   RetainingDiskReader disk_;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Client> clients_;  // By AccountFilter.
+  std::map<std::uint64_t, Client> clients_;  // By EngineLogQuery::client_id.
   std::jthread thread_;
 };
 

@@ -19,6 +19,7 @@ struct EngineLogQuery {
 
   std::uint64_t first_index = kEndIndex;
   AccountFilter accounts;
+  std::uint64_t client_id = 0;  // Random, because several checkers can have equal filters.
 };
 
 /// The selected messages of consecutive log entries.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <mutex>
+#include <random>
 #include <thread>
 
 #include "checker/engine_log_route.h"
@@ -20,12 +21,19 @@ constexpr Duration kReturnInterval = 5s;  // Between attempts to return to kPref
 constexpr std::uint8_t kPreferredReplicaIndex = kReplicaCount - 1;
 constexpr std::size_t kMaxBufferedBytes = 1 << 30;
 
+std::uint64_t draw_client_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{}(device);
+}
+
 /// Fetches on a thread of its own, also while the checker lags, because the other replicas
 /// trim their logs within seconds.
 class NetworkEngineLogReader final : public LogReader {
  public:
   NetworkEngineLogReader(Deployment deployment, EngineId engine_id, AccountFilter accounts)
-      : deployment_{std::move(deployment)}, engine_id_{engine_id}, query_{.accounts = accounts} {}
+      : deployment_{std::move(deployment)},
+        engine_id_{engine_id},
+        query_{.accounts = accounts, .client_id = draw_client_id()} {}
 
   Result<> start_at_end() {
     std::uint64_t end_index = 0;
