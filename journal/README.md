@@ -146,5 +146,6 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Config, genesis and CSV files](config-files.md)
 - [Starting and stopping nodes](process-control.md)
 - [Three nearby sites, and a survivor that restarts](sites.md)
+- [A distant standby](standby.md)
 - [Packaging and monitoring checks](packaging.md)
 - [The manual's size](manual.md)
