@@ -18,9 +18,11 @@ import time
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "clients/python"))
 
+from kestrel_client import parse_price  # noqa: E402
 from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
 from support.recovery import remove_generation_markers  # noqa: E402
 from support.risk_desk import RiskDesk  # noqa: E402
+from support.session import open_session  # noqa: E402
 from support.sites import SiteNetwork  # noqa: E402
 from support.standby import Standby  # noqa: E402
 from support.waiting import wait_until  # noqa: E402
@@ -61,8 +63,15 @@ def measure_promotion(standby: Standby, directory: pathlib.Path, address: str,
     cluster = Cluster(directory)
     try:
         cluster.start_nodes(timeout=0)
-        RiskDesk(cluster).run_command("market resume")
+        desk = RiskDesk(cluster)
+        desk.run_command("market resume")
         figures["resumed_s"] = time.monotonic() - start_time
+        instrument = desk.fetch_json("instrument list")["instruments"][0]
+        band, tick = parse_price(instrument["upper_band"]), parse_price(instrument["tick_size"])
+        order = {"symbol": instrument["symbol"], "price": band // tick * tick}
+        open_session(cluster, 1).enter_order(1, side="S", **order)
+        open_session(cluster, 2).execute_order(1, **order)
+        figures["traded_s"] = time.monotonic() - start_time
         cluster.start_nodes()
         figures["healthy_s"] = time.monotonic() - start_time
         run_kestrel("bench", "--config", directory, "--rate=1000", "--duration=0.5", "--warmup=0",
