@@ -40,14 +40,27 @@ several engines change sets. 9,000 seeds narrowed 18,500 sets of accounts that h
 
 ## Cost
 
-The quick build, on four CPUs of a busy machine. The cluster has 8 engines, 2 gateways and 40,000 accounts, which have all logged in.
+The quick build, on a machine with a load average near 100. `node_benchmark`, alternating, without any set:
 
-| Action | Seconds |
-|---|---|
-| `account set-engines` | 0.03 |
-| An import that changes every set | 0.42, 0.32, 0.30, 0.28, 0.34, 0.33 |
-| `day start` that removes 6 engines from every set | 0.47, 0.39, 0.37 |
-| `day start` without a change | 0.17, 0.15, 0.13, 0.10 |
+| | Before | After |
+|---|---|---|
+| Gateway, ns a request | 434, 404, 383, 413, 406, 427, 414, 408 | 479, 416, 388, 399, 451, 410, 398, 460 |
+| Engine leader, ns a request | 226, 221, 218 | 229, 215, 217 |
+| Gateway, ms for 5,000 logins at 8 engines | 46.0, 46.6, 45.1 | 46.3, 45.7, 47.3; with sets of 2 engines 34.9, 34.5, 34.9 |
+
+The gateway's medians are 410 and 413 ns. Its order path has one more test of a flag, in a line that it reads anyway, and the engine's has none.
+
+The desk's actions, in seconds, with 8 engines and 2 gateways on four CPUs. Every account has logged in, and few have traded.
+
+| Action | 40,000 accounts | 200,000 accounts, two runs |
+|---|---|---|
+| `account set-engines` | 0.03 | 0.07, 0.06 |
+| An import that changes every set | 0.28 to 0.42 | 1.4 to 2.2 |
+| `day start` that removes 6 engines from every set | 0.47, 0.39, 0.37 | 1.97, 2.00, 1.85, 2.26, 2.21, 1.73 |
+| `day start` without a change | 0.10 to 0.17 | 0.32 to 0.69 |
+
+No engine opens before it has applied its removals, so narrow many accounts at an open that has those seconds to spare. In the second large run the sequencer's leader handed over twice for lack of CPU
+time, and after the first the admin nodes showed `sequencer-unavailable` in the one status that was read. Every command succeeded.
 
 ## What still needs every engine
 
