@@ -69,6 +69,8 @@ def measure_promotion(standby: Standby, directory: pathlib.Path, address: str,
         instrument = desk.fetch_json("instrument list")["instruments"][0]
         band, tick = parse_price(instrument["upper_band"]), parse_price(instrument["tick_size"])
         order = {"symbol": instrument["symbol"], "price": band // tick * tick}
+        for account_id in 1, 2:  # The load may have used their balances.
+            desk.run_command("account deposit", account_id, 1_000_000)
         open_session(cluster, 1).enter_order(1, side="S", **order)
         open_session(cluster, 2).execute_order(1, **order)
         figures["traded_s"] = time.monotonic() - start_time
