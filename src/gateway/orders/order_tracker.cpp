@@ -82,7 +82,7 @@ inline void OrderTracker::erase_order(const Order& order) {
   previous_day_count_ -= order.is_of_previous_day ? 1 : 0;
   if (order.has_unsent_reduction) [[unlikely]] {
     --unbounded_count_;
-    --engine_counts_[to_underlying(order.engine_id)].unsent_count;
+    --reduction_counts_[to_underlying(order.engine_id)].unsent_count;
   }
   if (has_side_masks_ && --get_side_count(order) == 0) [[unlikely]] {
     side_masks_[to_underlying(order.instrument_id)] &= is_buy(order.side) ? kSellMask : ~kSellMask;
@@ -185,14 +185,14 @@ void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
 void OrderTracker::postpone_reduction(Order& order) {
   if (!std::exchange(order.has_unsent_reduction, true)) {
     ++unbounded_count_;
-    ++engine_counts_[to_underlying(order.engine_id)].unsent_count;
+    ++reduction_counts_[to_underlying(order.engine_id)].unsent_count;
   }
 }
 
 void OrderTracker::send_merged_reduction(Order& order) {
   order.has_unsent_reduction = false;
   --unbounded_count_;
-  --engine_counts_[to_underlying(order.engine_id)].unsent_count;
+  --reduction_counts_[to_underlying(order.engine_id)].unsent_count;
   if (!are_reductions_stopped_ && !order.is_of_previous_day && order.open_quantity > 0) {
     const bool is_modify = order.cancel_quantity > 0 && order.get_final_side() != order.side;
     // The client may have sent its first part before any of the held requests.
@@ -247,7 +247,7 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
   bool requires_scan = is_ahead_of_client();
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     requires_scan |= engines[index] && (context_.engines[index].is_overloaded() ||
-                                        engine_counts_[index].unsent_count > 0);
+                                        reduction_counts_[index].unsent_count > 0);
   }
   if (requires_scan) {
     cancel_known_orders(request.order_id, filter, get_oldest_position(), engines);
@@ -331,7 +331,7 @@ void OrderTracker::cancel_all_orders() {
 
 void OrderTracker::send_mass_cancel(EngineId engine_id, const MassCancelRequest& request,
                                     const PendingRequest& pending) {
-  ++engine_counts_[to_underlying(engine_id)].mass_cancel_count;
+  ++reduction_counts_[to_underlying(engine_id)].mass_cancel_count;
   send_request(engine_id, request, pending);
 }
 
@@ -440,7 +440,7 @@ void OrderTracker::resolve_deferred_rejects(OrderId replacement_id, bool is_igno
 }
 
 void OrderTracker::on_mass_cancel_answered(const EngineResponse& response) {
-  --engine_counts_[to_underlying(response.engine_id)].mass_cancel_count;
+  --reduction_counts_[to_underlying(response.engine_id)].mass_cancel_count;
   if (response.request->mass_cancel_number == 0) {
     return;
   }
@@ -692,9 +692,9 @@ std::optional<Usage> OrderTracker::get_releasable() const {
 }
 
 bool OrderTracker::may_change_order(const Order& order) const {
-  const EngineCounts& counts = engine_counts_[to_underlying(order.engine_id)];
+  const std::size_t index = to_underlying(order.engine_id);
   return order.is_pending_replacement || order.pending_replace_count > 0 ||
-         counts.taker_count > 0 || counts.mass_cancel_count > 0;
+         engine_counts_[index].taker_count > 0 || reduction_counts_[index].mass_cancel_count > 0;
 }
 
 bool OrderTracker::expects_answers() const {

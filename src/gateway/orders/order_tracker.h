@@ -60,7 +60,8 @@ class OrderTracker {
       : context_{context},
         account_id_{account_id},
         client_{client},
-        engine_counts_(context.engines.size()) {}
+        engine_counts_(context.engines.size()),
+        reduction_counts_(context.engines.size()) {}
 
   /// `epoch` may send orders to `engines`.
   void set_epoch(Epoch epoch, EngineSet engines) {
@@ -163,7 +164,7 @@ class OrderTracker {
   [[nodiscard]] bool expects_answers() const;
   /// No Enter or Replace may overtake them.
   [[nodiscard]] bool has_unsent_reductions(EngineId engine_id) const {
-    return engine_counts_[to_underlying(engine_id)].unsent_count > 0;
+    return unbounded_count_ > 0 && reduction_counts_[to_underlying(engine_id)].unsent_count > 0;
   }
   /// Returns a bound of the ids of today's unanswered Replaces. An engine may yet leave them free.
   [[nodiscard]] OrderId get_highest_replacement_id() const { return highest_replacement_id_; }
@@ -195,7 +196,11 @@ class OrderTracker {
 
   struct EngineCounts {
     std::uint32_t pending_count = 0;
-    std::uint32_t taker_count = 0;        // Unanswered orders that may execute on arrival.
+    std::uint32_t taker_count = 0;  // Unanswered orders that may execute on arrival.
+  };
+
+  /// No ordinary request touches these, so they are outside the prefetched cache lines.
+  struct ReductionCounts {
     std::uint32_t unsent_count = 0;       // Orders with an unsent reduction.
     std::uint32_t mass_cancel_count = 0;  // Unanswered.
   };
@@ -253,7 +258,8 @@ class OrderTracker {
   OrderId highest_replacement_id_{};
   std::uint32_t barrier_count_ = 0;
   ReleaseBound bound_;
-  boost::container::small_vector<EngineCounts, 8> engine_counts_;  // Indexed by EngineId.
+  boost::container::small_vector<EngineCounts, 8> engine_counts_;        // Indexed by EngineId.
+  boost::container::small_vector<ReductionCounts, 8> reduction_counts_;  // Likewise.
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
   /// has sent a mass cancel or has had a large book maintains it.
   std::vector<std::uint8_t> side_masks_;
