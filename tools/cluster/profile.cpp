@@ -38,8 +38,8 @@ Result<Profile> resolve_profile(const ClusterOptions& options) {
   Profile profile = *position;
   if (options.has_ring_clients && profile.name == "pinned") {
     // Without TCP a gateway needs half the CPU time.
-    profile.gateway_count = options.is_high_rate() ? 8 : 9;
-    profile.engine_count = 4;
+    profile.gateway_count = options.is_high_rate() || options.has_spare_engine_cpus() ? 8 : 9;
+    profile.engine_count = options.has_spare_engine_cpus() ? 6 : 4;
   }
   KESTREL_RETURN_IF_ERROR(override_count("--gateways", options.gateway_count, 1, kMaxGatewayCount,
                                          profile.gateway_count));

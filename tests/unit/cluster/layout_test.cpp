@@ -79,6 +79,19 @@ TEST(LayoutTest, DeferredCheckGivesItsCpusToTheStandbysOrTheLoadThreads) {
   EXPECT_EQ(standby_cpus.size(), 4U);
 }
 
+TEST(LayoutTest, DeferredCheckGivesItsCpusToTwoMoreEnginesOnRings) {
+  const ClusterOptions options{.profile = "pinned",
+                               .has_ring_clients = true,
+                               .expected_rate = 3e6,
+                               .has_deferred_check = true};
+  const Deployment deployment = plan_for_cpus(options, 32).value();
+  EXPECT_EQ(deployment.count_nodes(Role::kGateway), 8U);
+  EXPECT_EQ(deployment.count_nodes(Role::kEngine), 6U * kReplicaCount);
+  EXPECT_EQ(std::ranges::count(deployment.nodes, IdleMode::kSpin, &NodeConfig::idle_mode),
+            8 + 2 * 6);
+  EXPECT_EQ(deployment.background_cpus.size(), 4U);
+}
+
 TEST(LayoutTest, CpusNearDeviceInterruptsComeLast) {
   constexpr std::string_view kInterrupts = R"(    CPU0  CPU1  CPU2  CPU3  CPU4  CPU6
  24:     0     0     0     0     7     0  PCI-MSI 1-edge  network
