@@ -1,4 +1,5 @@
 #include "gateway/gateway.h"
+#include "core/trace.h"
 
 #include <spdlog/spdlog.h>
 
@@ -99,7 +100,8 @@ void Gateway::on_poll(ClockReading now) {
                                      kHoldTimerAccountCount);
   }
   server_.run_timers();
-  if (now.monotonic >= periodic_task_time_) [[unlikely]] {
+  if (now.monotonic >= periodic_task_time_ && !trace::is_busy) [[unlikely]] {
+    trace::Scope scope{trace::kPeriodic};
     run_periodic_tasks();
   }
 }
@@ -172,6 +174,7 @@ void Gateway::close_account(Account& account) {
 }
 
 void Gateway::submit_request(Account& account, const gateway::ClientRequest& request) {
+  ++trace::count;
   accounts_.add_request(account, request);
 }
 
