@@ -1,5 +1,4 @@
 #include "channel/channel_sender.h"
-#include "core/trace.h"
 
 #include <algorithm>
 
@@ -167,7 +166,6 @@ std::uint64_t ChannelSender::send_segment(std::uint64_t previous_count, std::uin
 
 std::uint64_t ChannelSender::send_packed_trades(std::uint64_t previous_count,
                                                 std::uint64_t last_count) {
-  trace::Scope scope{trace::kTrades};
   constexpr std::size_t kMaxPackingRatio = 3;
   const MessageRun run =
       state_.outbound.read_messages(previous_count, last_count, kMaxPackingRatio * max_body_size_);

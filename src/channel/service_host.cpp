@@ -1,5 +1,4 @@
 #include "channel/service_host.h"
-#include "core/trace.h"
 
 #include <algorithm>
 
@@ -34,7 +33,6 @@ void ServiceHost::on_flush(ClockReading now) {
     update_commit_time(now);
     host_.channels.drain_dirty_channels([&](Channel& channel) {
       channel.state.outbound.stamp_messages(commit_time_);
-      if (trace::needs_stamp_only) return false;
       const bool is_flushed = !output_ || output_->flush_channel(channel, now.monotonic);
       if (input != nullptr) {
         input->flush_channel(channel, now.monotonic);

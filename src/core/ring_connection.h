@@ -47,7 +47,7 @@ class RingConnection {
 
   [[nodiscard]] bool has_input() const { return inbound_.has_record(); }
   [[nodiscard]] const RingConsumer& get_inbound_ring() const { return inbound_; }
-  /// Copies at most `max_count` records to `buffer`, as long as they fit, and
+  /// Copies at most `max_count` records to `buffer`, which holds at least kMaxRecordSize bytes, and
   /// returns the filled prefix. Returns std::nullopt if the other end wrote an invalid record.
   [[nodiscard]] std::optional<Bytes> read(MutableBytes buffer, std::size_t max_count = SIZE_MAX);
 

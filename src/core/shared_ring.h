@@ -272,7 +272,6 @@ class RingConsumer : public SharedRing {
   /// Starts loading what may follow the first line of the oldest record.
   void prefetch_record() const { prefetch_line(get_line(position_ + 1)); }
 
-  void prefetch_ahead(int first) const { for (int i = first; i < 10; ++i) prefetch_line(get_line(position_ + i)); }
   /// Returns the oldest record, which is valid until `pop`, or std::nullopt if it extends past the
   /// ring. Requires has_record().
   [[nodiscard]] std::optional<Record> peek() {

@@ -1,5 +1,4 @@
 #include "engine/engine.h"
-#include "core/trace.h"
 
 #include <algorithm>
 
@@ -402,7 +401,6 @@ void Engine::apply_request(GatewayId gateway_id, AccountIndex account_index, con
     return refuse_stale_request(gateway_id, request);
   }
   request_count_.add();
-  ++trace::count;
   if (stamps_.precedes_market_open(gateway_id) && is_for_one_day(request)) [[unlikely]] {
     stale_control_count_.add();
     return responses_.write_refusal(gateway_id, request, RejectReason::kStaleControl);

@@ -1,12 +1,11 @@
 #include "engine/feed_output.h"
-#include "core/trace.h"
 
 #include <spdlog/spdlog.h>
 
 namespace kestrel {
 namespace {
 
-const std::size_t kBatchSize = trace::get_number("KFEED", 8 << 10);
+constexpr std::size_t kBatchSize = 8 << 10;
 /// For a replica whose sink publishes, is full, or answers the queries of prices.
 constexpr Duration kShortBatchInterval = 200us;
 constexpr Duration kLongBatchInterval = 5ms;
@@ -33,8 +32,6 @@ FeedOutput::FeedOutput(Engine& engine, const Replica& replica, FeedSink& sink,
 }
 
 void FeedOutput::write_records(ClockReading now) {
-  if (trace::is_busy) return;
-  trace::Scope scope{trace::kFeed};
   batch_time_ = idle_time_ = now_ + kLongBatchInterval;
   full_batch_size_ = SIZE_MAX;
   // Until then a checkpoint may replace the first image.

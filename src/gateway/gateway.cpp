@@ -1,5 +1,4 @@
 #include "gateway/gateway.h"
-#include "core/trace.h"
 
 #include <spdlog/spdlog.h>
 
@@ -100,8 +99,7 @@ void Gateway::on_poll(ClockReading now) {
                                      kHoldTimerAccountCount);
   }
   server_.run_timers();
-  if (now.monotonic >= periodic_task_time_ && !trace::is_busy) [[unlikely]] {
-    trace::Scope scope{trace::kPeriodic};
+  if (now.monotonic >= periodic_task_time_) [[unlikely]] {
     run_periodic_tasks();
   }
 }
@@ -174,7 +172,6 @@ void Gateway::close_account(Account& account) {
 }
 
 void Gateway::submit_request(Account& account, const gateway::ClientRequest& request) {
-  ++trace::count;
   accounts_.add_request(account, request);
 }
 

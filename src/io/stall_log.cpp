@@ -1,5 +1,4 @@
 #include "io/stall_log.h"
-#include "core/trace.h"
 
 #include <sys/resource.h>
 
@@ -8,7 +7,6 @@
 namespace kestrel {
 
 void StallLog::read_thread_events() {
-  trace::Scope scope{trace::kRusage};
   Stall* longest = &stalls_[attributed_count_ % stalls_.size()];
   for (; attributed_count_ < count_; ++attributed_count_) {
     Stall& stall = stalls_[attributed_count_ % stalls_.size()];

@@ -1,5 +1,4 @@
 #include "replication/backup.h"
-#include "core/trace.h"
 
 #include <algorithm>
 #include <utility>
@@ -252,7 +251,6 @@ void Backup::flush_ack(ClockReading now) {
                             does_commit_wait ? Urgency::kCritical : Urgency::kBackground)) {
     return;
   }
-  trace::Scope scope{trace::kAck};
   const LogPosition matched = log_.get_position(get_matched_index());
   ack_.checkpoint_index = transfer_ ? ack_.checkpoint_index : 0;
   const bool is_chunk_ack = ack_.checkpoint_index != 0;

@@ -1,5 +1,4 @@
 #include "replication/backup_sender.h"
-#include "core/trace.h"
 
 #include <spdlog/spdlog.h>
 
@@ -248,8 +247,6 @@ bool BackupSender::send_new_data(Urgency urgency) {
   if (!group_.is_link_ready(peer_index_, urgency)) {
     return false;
   }
-  std::optional<trace::Scope> scope;
-  if (urgency == Urgency::kBackground) scope.emplace(trace::kStandby);
   do {
     const SentDatagram sent = send_range({sent_number_, last_number}, iterator_);
     if (sent.size == 0) {

@@ -1,5 +1,4 @@
 #include "bench/load_thread.h"
-#include "core/trace.h"
 
 #include <poll.h>
 
@@ -56,8 +55,6 @@ void LoadThread::run_loop() {
     flush_sessions();
     const bool had_events = receive_reports();
     context_.checker.note_log_batches();
-    static const unsigned pause_count = trace::get_number("KL", 0);
-    if (!had_events) for (unsigned i = 0; i < pause_count; ++i) _mm_pause();
     if (context_.sockets.can_sleep && !had_events) {
       sleep_until_event();
     }

@@ -1,5 +1,4 @@
 #include "gateway/account/account_table.h"
-#include "core/trace.h"
 
 #include <algorithm>
 #include <boost/hana/functional/overload.hpp>
@@ -75,7 +74,6 @@ Account* AccountTable::find_by_epoch(AccountId account_id, Epoch epoch) const {
 }
 
 void AccountTable::submit_requests() {
-  trace::count += trace::state == trace::kClientPoll ? requests_.size() : 0;
   for (const auto& [account, request] : requests_) {
     account->get_orders().prefetch_order(request.order_id);
     if (request.type == RequestType::kReplace) {
@@ -127,7 +125,6 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
 }
 
 void AccountTable::apply_responses() {
-  trace::count += trace::state == trace::kRingPoll ? response_count_ : 0;
   const std::span responses{responses_.data(), response_count_};
   for (const EngineResponse& response : responses) {
     if (const Account* const account = find_current(response.message.account_id)) [[likely]] {

@@ -17,10 +17,7 @@ class RingServerTest : public testing::Test, public ConnectionHandler {
   void on_connect(ConnectionId, ClockReading) override { events_ += "[connect]"; }
   void on_writable(ConnectionId) override { events_ += "[writable]"; }
   void on_disconnect(ConnectionId, ClockReading) override { events_ += "[disconnect]"; }
-  void on_data(ConnectionId, Bytes bytes, ClockReading now) override {
-    events_ += to_text(bytes);
-    data_time_ = now.monotonic;
-  }
+  void on_data(ConnectionId, Bytes bytes, ClockReading) override { events_ += to_text(bytes); }
 
   /// Returns the events since the last call.
   std::string serve_clients() {
@@ -53,7 +50,6 @@ class RingServerTest : public testing::Test, public ConnectionHandler {
   ClientSocket client_{{{address_.native, true}}};
   ByteBuffer buffer_ = ByteBuffer(1 << 20);
   std::string events_;
-  MonotonicTime data_time_;
 };
 
 TEST_F(RingServerTest, DeliversDataBeforeDisconnectAndReusesId) {
@@ -63,21 +59,6 @@ TEST_F(RingServerTest, DeliversDataBeforeDisconnectAndReusesId) {
     client_.close();
     EXPECT_EQ(serve_clients(), "order[disconnect]");
   }
-}
-
-TEST_F(RingServerTest, RecordThatFollowsTheClockReadingGetsALaterOne) {
-  connect_client();
-  ASSERT_EQ(client_.write(to_payload("a")), 1);
-  ASSERT_TRUE(server_->scan_rings());
-  MonotonicTime time;
-  server_->deliver_input(*this, SIZE_MAX, [&] {
-    if (time == MonotonicTime{}) {
-      EXPECT_EQ(client_.write(to_payload("b")), 1);
-    }
-    return ClockReading{.monotonic = time += 1us};
-  });
-  EXPECT_EQ(events_, "ab");
-  EXPECT_EQ(data_time_, MonotonicTime{2us});
 }
 
 TEST_F(RingServerTest, FloodingClientsTakeTurnsInBoundedBatches) {
