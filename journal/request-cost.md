@@ -70,7 +70,7 @@ about what three runs can resolve. The rest of the gap is 2,000 instructions on 
 OUCH options, holds, resends, order types and metrics. Closing it needs a second, specialized path for plain orders, or one cache line for each message
 with a protocol other than OUCH. Placing a leader and its responder in one L3 would save 190 ns and both ends' stalls, where the host shows its topology.
 
-Not tried: an engine prefetches the requests of a backlog twice, once for the batch and once for each command.
+[The cost in a backlog](backlog-cost.md) continues from here.
 
 ## The Python client
 

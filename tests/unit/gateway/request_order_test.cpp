@@ -484,6 +484,30 @@ TEST_F(AtomicMassCancelTest, IsOneRequestAtAnOverloadedEngineHoweverOftenItIsRep
   EXPECT_EQ(count_engine_requests(), flood_count + 4);
 }
 
+TEST_F(AtomicMassCancelTest, IsOneRequestForOrdersOfADayThatTheStreamHasNotReached) {
+  start_session("LARGE", 1);
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway1 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  client.execute_requests(ouch::AccountQuery{.is_restated = true});
+  get_cluster().set_delay_filter(select_stream(kGateway1));
+  for (const MarketPhase phase : {MarketPhase::kClosing, MarketPhase::kOpen}) {
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = phase});
+    get_cluster().run_for(20ms);
+  }
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
+  get_cluster().set_drop_filter({});
+  ASSERT_THAT(client.receive_packets(100ms), Contains("open 2 1"));
+  EXPECT_THAT(client.execute_requests(make_mass_cancel(500)),
+              ElementsAre("canceled 1 1 U", "canceled 2 1 U", "mass canceled 500"));
+  EXPECT_EQ(count_engine_requests(), 3);
+  get_cluster().set_delay_filter({});
+  ASSERT_THAT(client.receive_packets(100ms), Contains("event S"));
+  EXPECT_THAT(client.execute_requests(make_buy(3, 1)), ElementsAre("accepted 3 1"));
+}
+
 TEST_F(AtomicMassCancelTest, FollowsTheMergedModifiesThatChangeItsSelection) {
   genesis.accounts[0].balance = Money{1'000'000};
   TestClient client = start_session();
