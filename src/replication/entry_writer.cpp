@@ -159,7 +159,10 @@ void EntryWriter::follow_clock_step() {
 void EntryWriter::add_clock_sample(std::size_t backup_number, const Ack& ack) {
   follow_clock_step();
   const Duration previous_correction = vote_.get_correction();
-  vote_.add_sample(backup_number, ack.wall_time - group_.now.wall,
+  // Half of the range, so that no difference of two clocks overflows.
+  const WallTime backup_time =
+      std::clamp(ack.wall_time, WallTime{Duration::min() / 2}, WallTime{Duration::max() / 2});
+  vote_.add_sample(backup_number, backup_time - group_.now.wall,
                    group_.get_log_time() - ack.echoed_send_time, group_.now.wall,
                    log_.get_tail().get_time().wall);
   if (vote_.get_correction() != previous_correction) {
