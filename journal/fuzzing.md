@@ -72,3 +72,20 @@ Validating in the loader would need a field list for each struct, and a branch f
 needs neither. To keep new `bool` members out, `WireValue` casts all-ones bytes to the type in a constant expression.
 Clang diagnoses that and GCC 12 does not. It found one member that a search had missed, in the history file, and
 another that was added minutes later. Both presets now have the check enabled.
+
+## Release 0.4.0
+
+Neither the fuzzer nor ThreadSanitizer had run since 0.3.1, and most new parsers had no target. There are now targets for FIX
+messages, the feed's receiver, archive and codec, the log's codec, packed rows, imports, labels, grants, the admin API's texts, and
+both directions of the standby's protocol. Each target ran for 45 to 90 s. Format 1's migration, the flat checkpoints of earlier
+releases, the FIX adapter's reading of the order export, and the Python client have none.
+
+| Tool | Fault | Fix |
+|---|---|---|
+| `standby_replies`, `engine_checkpoint`, `sequencer_checkpoint` | A checkpoint's view count gave a span beyond its end. `check_support` had moved before the read that checked it | Assertion |
+| `engine_leader_datagrams` | A backup's wall time near the minimum overflowed its difference from the leader's | It is clamped, because a wrong clock must not stop the leader |
+| ThreadSanitizer | No node started: `reserve_heap` gave `aligned_alloc` a size that was no multiple of the alignment, which glibc accepts | It is rounded up |
+
+Only a faulty node can cause the first two. ThreadSanitizer found no race in the unit tests, 32 simulator seeds, the bench with
+faults on both transports, or the cluster tests of the feed, the order record, the drop copy, TLS, operators, firms, imports, breaks,
+backups, secrets, the standby, FIX accounts and engine sets. Two further reports were false, and are in tests/tsan.supp.

@@ -324,3 +324,22 @@ A model reviewer that wrote none of the changes read the differences in `tests`,
 | Credit sums have 128 bits; each account service shard limits its own data loss; the engine count left the shared settings | A false alarm removed; more faults allowed; `test_gateway_without_an_added_engine_stops_at_the_open` replaces the case |
 | The admin token's tests, the import limit, poll counts, the CPU layout and two re-anchored mutants | The same assertions for the new behavior |
 | `order_export_has_every_report` exempts the gateway's own Canceled `Z` for a resend | The rule was wrong: no engine makes that report. Two sessions must have sent the order, the export must show it executed and closed, and the quantity must be its exact remainder. A model tester reviewed a version that required the other session to be the first sender, which the failing record refuted |
+
+## Restored, and reviewed, for 0.4.0
+
+A model tester that wrote none of these changes restored three that were left weaker above, and read two that had no review.
+
+| Change | Now |
+|---|---|
+| `fill_sequencer_log` | One sweep in eight has the eight trades from which they are packed |
+| `RawSession`'s restatement | It sends the query of 0.3.1, unless a test breaks that session's trades |
+| `LeaderRepairsWhenNoBackupAnswers` | The gateway's repair is bounded by 10 ms, and takes 6.1. With MoldUDP64 fan-out, nothing waits any longer. An account service has two push timeouts, 200 ms, and takes 186 |
+| The exemption in `order_export_has_every_report` (19a6ac71, b1747bd8) | As strict. A missing row of an engine's Canceled `Z` leaves its order open in the export, so it is not exempt. No defective record lacked a cancel, and one now does |
+| The order of a login's bindings (5b7903c5) | Right, and its tests only add. On a cluster, an import's unchanged binding superseded an earlier unbinding, and an unbinding superseded both an earlier import and the whole of an earlier binding of two accounts |
+
+The same tester changed two tests after the [run on two cores](release-check.md#two-cores).
+
+| Change | Why it is as strict |
+|---|---|
+| `test_backup_of_a_stopped_cluster_fails_on_a_corrupt_journal` trades until the logs are trimmed | The trim is its set-up. It still requires the backup's exact sequence, and the same failure |
+| `test_market_maker_program_cancels_its_quotes_at_an_interrupt` resets SIGINT's action in the program | The same assertions |
