@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stream/server/journal_catalog.h"
+#include "stream/trading_day.h"
 
 namespace kestrel::standby {
 
@@ -14,6 +15,7 @@ Result<JournalCopy> JournalCopy::open(Disk& disk, const ClusterConfig& config,
                       JournalLayout::from_names(*names).value_or(
                           JournalLayout::from_segment_size(config.replication.segment_bytes))};
   journal.trimmed_sequence_ = JournalCatalog::load_progress(disk).trimmed_sequence;
+  journal.day_starts_ = JournalCatalog::load_day_starts(disk);
   for (const Sequence last : genesis.previous_last_sequences) {
     if (const SequenceRange range{get_generation_range(get_generation(last)).after, last};
         !journal.is_complete(range)) {
@@ -29,6 +31,18 @@ SequenceRange JournalCopy::get_missing_range(Sequence last) const {
   return {writer_.get_last_sequence(), std::min(last, ranges_.front().last)};
 }
 
+// A day's start is stored before its event, so that a promoted cluster finds every day without a
+// scrub. JournalCatalog ignores a start that the promotion has voided.
+Result<> JournalCopy::append_events(EventSpan events) {
+  for (const StreamEvent& event : events) {
+    if (is_day_start(event) && (day_starts_.empty() || day_starts_.back() < event.sequence)) {
+      day_starts_.push_back(event.sequence);
+      KESTREL_RETURN_IF_ERROR(JournalCatalog::store_day_starts(disk_, day_starts_));
+    }
+  }
+  return writer_.append_events(events);
+}
+
 Result<> JournalCopy::append_blocks(Bytes blocks, Sequence covered_sequence) {
   const SequenceRange range = get_missing_range(covered_sequence);
   std::vector<StreamEvent> events;
@@ -38,7 +52,7 @@ Result<> JournalCopy::append_blocks(Bytes blocks, Sequence covered_sequence) {
       return make_error("a journal block after sequence {} is invalid", range.after);
     }
     KESTREL_RETURN_IF_ERROR(decode_block(blocks, header->first, SIZE_MAX, events));
-    KESTREL_RETURN_IF_ERROR(writer_.append_events(events));
+    KESTREL_RETURN_IF_ERROR(append_events(events));
     blocks = blocks.subspan(header->get_block_size());
   }
   KESTREL_RETURN_IF_ERROR(writer_.skip_through(range.last));

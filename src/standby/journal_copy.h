@@ -21,7 +21,7 @@ class JournalCopy {
   [[nodiscard]] SequenceRange get_missing_range(Sequence last) const;
 
   /// Ignores the events that it has.
-  [[nodiscard]] Result<> append_events(EventSpan events) { return writer_.append_events(events); }
+  [[nodiscard]] Result<> append_events(EventSpan events);
   /// Appends the payload of ReplyKind::kEvents.
   [[nodiscard]] Result<> append_blocks(Bytes blocks, Sequence covered_sequence);
   /// Also ensures that the current generation has a file, which a recovery requires.
@@ -42,6 +42,7 @@ class JournalCopy {
   JournalLayout layout_;
   TradeJournalWriter writer_;
   Sequence trimmed_sequence_{};
+  std::vector<Sequence> day_starts_;  // As stored for JournalCatalog, in ascending order.
   std::deque<SequenceRange> ranges_;  // Of the incomplete generations. The last is the current one.
 };
 

@@ -19,7 +19,7 @@ from support.session import BALANCE, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_ses
 from support.sites import SiteHosts
 from support.standby import LossStatement, Standby
 from support.trader import BackgroundLoad, Trader
-from support.waiting import wait_until
+from support.waiting import wait_for_value, wait_until
 
 FENCE_OPTION = "--old-site-is-fenced"
 LONG_TIMEOUT = "standby.timeout=600s"
@@ -91,6 +91,10 @@ def test_copy_survives_restarts_failovers_trimmed_logs_and_day_rolls(start_with_
     assert "following" in run_kestrel("standby", "status", cluster.directory).stdout
     for pattern in "log-*", "*.checkpoint":
         assert 1 <= len(list(standby.directory.glob(f"sequencer/{pattern}"))) <= 3
+    # Without it, the promoted cluster finds an earlier day only after its scrub.
+    day_starts = (standby.directory / "sequencer/trades.days").read_bytes()
+    wait_for_value((cluster.nodes["sequencer-0"].data_directory / "trades.days").read_bytes,
+                   day_starts)
     trades, first_day_trades = desk.export_trades(), desk.export_trades("--day-number", 1)
     records = desk.fetch_audit_records()
     wait_until(lambda: any(f'"sequence":{deposit["sequence"]},' in path.read_text()
