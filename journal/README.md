@@ -128,6 +128,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [An independent check of the risk desk and the upgrade](desk-check.md)
 - [An independent check of stalls, compressed logs and upgrades](storage-fault-check.md)
 - [Fuzzing and sanitizers](fuzzing.md)
+- [The check of 0.4.0](release-check.md)
 - [Reading the code against its specifications](specification-review.md)
 - [Interoperation with independent implementations](interoperation.md)
 

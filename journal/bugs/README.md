@@ -465,6 +465,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stamps-2](stamps-2.md): an added engine let a replaced password resume
 - [stamps-3](stamps-3.md): an engine that lacked a login's change overruled one that had it
 - [stamps-4](stamps-4.md): on rings, an Accepted's timestamp could precede the order's send
+- [standby-day-starts](standby-day-starts.md): a promoted cluster refused the export of an earlier day
 - [status-after-gateway-restart](status-after-gateway-restart.md): a restarted gateway reported halted instruments as trading
 - [status-before-listen](status-before-listen.md): a test asked a gateway for its status before it listened
 - [stream-1](stream-1.md): the balance in an end marker included trades after its StreamSequence
