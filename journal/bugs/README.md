@@ -59,6 +59,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
+- [audit-record-not-copied](audit-record-not-copied.md): a promotion lost the audit records of confirmed actions
 - [backlogs-1](backlogs-1.md): an inexact SendingTime got a new day's first FIX orders rejected
 - [backlogs-3](backlogs-3.md): a FIX order got `unavailable` while repeated reports were read slowly
 - [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day
@@ -214,6 +215,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-omits-settings](history-omits-settings.md): `account history` omitted next-day balances and position limits
 - [import-controls](import-controls.md): an import dropped `killed`, `restricted_symbols` and `halted`
 - [import-index](import-index.md): an import gave an account another UserRefIdx than its file stated
+- [incomplete-standby-promoted](incomplete-standby-promoted.md): a promotion of a corrupt or unfinished copy lost confirmed actions, and exited with 0
 - [indirect-undo](indirect-undo.md): a delayed `set-balance` or `set-firm` undoes a later action of another kind
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
 - [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
@@ -333,6 +335,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [orders-3](orders-3.md): the reinstatement closed a session that had logged in while its account was killed
 - [orders-4](orders-4.md): after a new generation, a killed account's balance was reported as of sequence 0
 - [orders-5](orders-5.md): with one engine down, orders that fitted were refused or delayed at the other
+- [outdated-standby-files](outdated-standby-files.md): a standby with outdated secrets or engines counted as current
 - [overdue-1](overdue-1.md): a FIX Logon with a long replay canceled the orders that another login had taken
 - [overdue-2](overdue-2.md): a FIX client that read nothing filled the adapter's disk
 - [overdue-3](overdue-3.md): the FIX adapter of 0.3.0 opened a newer database, and lost its queued reports
@@ -495,6 +498,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [totals-1](totals-1.md): the FIX adapter failed over between two heartbeats, and canceled an idle client's orders
 - [trades-after-close](trades-after-close.md): trades followed the sequence of `day end` or of a kill
 - [trimmed-journal](trimmed-journal.md): `journal log` printed nothing for an open order
+- [unchanged-import-not-copied](unchanged-import-not-copied.md): an import that changed nothing was confirmed without the standby
 - [unchanged-replace-label](unchanged-replace-label.md): the drop copy and a rebuild miss the ClOrdID of a FIX replace that changes nothing
 - [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
 - [unknown-account-queries](unknown-account-queries.md): the export of an unknown account was empty, with exit code 0

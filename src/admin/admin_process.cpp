@@ -43,7 +43,8 @@ Result<> run_admin_node(NodeRuntime& runtime) {
   AuditMirror audit{**store, cluster, context.node_id, node.get_audit_failure_gauge()};
   OutcomeResolver resolver{audit, cluster, context.node_id};
   Metric& standby_gauge = context.metrics.add_gauge(
-      "admin_standby_failing", "1 while a configured standby is unreachable or behind");
+      "admin_standby_failing",
+      "1 while a configured standby is unreachable, behind or has outdated files");
   std::unique_ptr<StandbyMonitor> standby;
   if (runtime.get_deployment().standby.is_configured()) {
     KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {

@@ -9,6 +9,13 @@
 
 namespace kestrel::admin {
 
+/// Where an action ends in the stream, and its outcome in an audit file.
+struct ActionPosition {
+  Sequence sequence{};
+  std::string audit_file_name;
+  std::uint64_t audit_file_size = 0;
+};
+
 /// Polls the standby's progress: once a second, and continuously while an action waits for it.
 /// Thread-safe. No caller waits for the network.
 class StandbyMonitor {
@@ -19,7 +26,7 @@ class StandbyMonitor {
   // Each returns std::nullopt until its condition holds, or `standby.timeout` has passed since
   // `start_time`. Only an answer to a poll after `start_time` counts.
   [[nodiscard]] std::optional<Result<>> check_is_current(MonotonicTime start_time);
-  [[nodiscard]] std::optional<Result<>> check_has_synced(Sequence sequence,
+  [[nodiscard]] std::optional<Result<>> check_has_synced(const ActionPosition& position,
                                                          MonotonicTime start_time);
 
  private:
@@ -28,6 +35,7 @@ class StandbyMonitor {
   void poll_standby(const std::stop_token& stop_token);
 
   const Genesis& genesis_;
+  const FileSummary files_;
   const Duration timeout_;
   StandbyClient client_;
   Metric& failure_gauge_;

@@ -17,6 +17,7 @@ struct PromoteOptions {
   fs::path standby_directory;
   RestoreOptions restore;
   bool is_old_site_fenced = false;
+  bool accepts_data_loss = false;
 };
 
 /// Accepts a cluster's directory and a standby's.
@@ -34,6 +35,7 @@ Result<> print_status(const fs::path& directory) {
              progress->synced_sequence,
              progress->lag ? fmt::format("{} ms", *progress->lag / 1ms) : "unknown");
   KESTREL_RETURN_IF_ERROR(progress->check_genesis(*genesis));
+  KESTREL_RETURN_IF_ERROR(progress->files.check_is_current(summarize_files(*deployment)));
   return progress->check_lag(deployment->standby.timeout);
 }
 
@@ -43,7 +45,8 @@ Result<> run_promotion(const PromoteOptions& options) {
         "nothing was changed; power off every host of the old site, or stop its nodes for good, "
         "and then pass --old-site-is-fenced. A site that does not answer may still be trading");
   }
-  const auto summary = promote_standby(options.standby_directory, options.restore);
+  const auto summary =
+      promote_standby(options.standby_directory, options.restore, options.accepts_data_loss);
   KESTREL_RETURN_IF_ERROR(summary);
   print_warnings(summary->restore.warnings);
   fmt::print("{}{} has this statement.\n", summary->loss_statement,
@@ -71,6 +74,8 @@ void add_promote_command(CLI::App& parent) {
   command.get_option("--hosts")->required();
   command.add_flag("--old-site-is-fenced", options->is_old_site_fenced,
                    "State that no node of the old site runs, or can start");
+  command.add_flag("--accept-data-loss", options->accepts_data_loss,
+                   "Promote a copy that may lack confirmed actions");
   set_action(command, [options] { return run_promotion(*options); });
 }
 

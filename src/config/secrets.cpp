@@ -61,6 +61,14 @@ std::string compute_secrets_fingerprint(Deployment deployment) {
   return compute_hash(format_settings(bind_secret_settings(deployment)), {});
 }
 
+std::vector<std::string> list_password_key_fingerprints(const Deployment& deployment) {
+  std::vector<std::string> fingerprints;
+  for (const SecretKey& key : list_password_keys(deployment)) {
+    fingerprints.push_back(compute_hash("password key fingerprint", key));
+  }
+  return fingerprints;
+}
+
 Result<> rotate_secret(Deployment& deployment, const std::string& name, RotationStep step) {
   const Settings settings = bind_secret_settings(deployment);
   const auto get_setting = [&](const std::string& key) -> const Setting& {

@@ -21,6 +21,8 @@ namespace kestrel {
 inline constexpr const char* kSecretsFingerprintPath = "/internal/v1/secrets-fingerprint";
 /// Returns a hash of all secrets.
 [[nodiscard]] std::string compute_secrets_fingerprint(Deployment deployment);
+/// Returns a hash of each result of list_password_keys.
+[[nodiscard]] std::vector<std::string> list_password_key_fingerprints(const Deployment& deployment);
 
 enum class RotationStep : std::uint8_t {
   kAdd,       // Nodes accept a new value.

@@ -1,5 +1,6 @@
 #include "io/standby_client.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "config/secrets.h"
@@ -10,6 +11,9 @@ namespace {
 StandbyProgress parse_progress(const nlohmann::json& body) {
   StandbyProgress progress{body.at("state"), body.at("error_message"), body.at("genesis_id"),
                            Sequence{body.at("synced_sequence").get<std::uint64_t>()}};
+  progress.files = {body.at("engine_count"), body.at("password_key_fingerprints"),
+                    body.at("secrets_fingerprint")};
+  body.at("audit_file_sizes").get_to(progress.audit_file_sizes);
   if (body.contains("lag_us")) {
     progress.lag = body.at("lag_us").get<std::int64_t>() * 1us;
   }
@@ -19,7 +23,38 @@ StandbyProgress parse_progress(const nlohmann::json& body) {
   return progress;
 }
 
+tl::unexpected<Error> make_outdated_file_error(std::string_view name, std::string_view difference) {
+  return make_error("the standby's {} {}; copy the cluster's file there, and restart the standby",
+                    name, difference);
+}
+
 }  // namespace
+
+Result<> FileSummary::check_supports(const FileSummary& cluster_files) const {
+  if (engine_count < cluster_files.engine_count) {
+    return make_outdated_file_error(
+        "cluster.toml",
+        fmt::format("has {} engines, not {}", engine_count, cluster_files.engine_count));
+  }
+  if (std::ranges::count(password_key_fingerprints,
+                         cluster_files.password_key_fingerprints.front()) == 0) {
+    return make_outdated_file_error("secrets.toml", "lacks the password_key in use");
+  }
+  return {};
+}
+
+Result<> FileSummary::check_is_current(const FileSummary& cluster_files) const {
+  KESTREL_RETURN_IF_ERROR(check_supports(cluster_files));
+  if (secrets_fingerprint != cluster_files.secrets_fingerprint) {
+    return make_outdated_file_error("secrets.toml", "has other secrets");
+  }
+  return {};
+}
+
+FileSummary summarize_files(const Deployment& deployment) {
+  return {deployment.cluster.engine_count, list_password_key_fingerprints(deployment),
+          compute_secrets_fingerprint(deployment)};
+}
 
 Result<> StandbyProgress::check_genesis(const Genesis& genesis) const {
   if (promotion) {
@@ -45,7 +80,11 @@ std::string format_standby_progress(const StandbyProgress& progress) {
   nlohmann::json body{{"state", progress.state},
                       {"error_message", progress.error_message},
                       {"genesis_id", progress.genesis_id},
-                      {"synced_sequence", to_underlying(progress.synced_sequence)}};
+                      {"synced_sequence", to_underlying(progress.synced_sequence)},
+                      {"engine_count", progress.files.engine_count},
+                      {"password_key_fingerprints", progress.files.password_key_fingerprints},
+                      {"secrets_fingerprint", progress.files.secrets_fingerprint},
+                      {"audit_file_sizes", progress.audit_file_sizes}};
   if (progress.lag) {
     body["lag_us"] = *progress.lag / 1us;
   }
@@ -60,8 +99,10 @@ StandbyClient::StandbyClient(const Deployment& deployment, Duration timeout)
     : url_{fmt::format("http://{}:{}", deployment.standby.address, deployment.standby.port)},
       client_{url_, list_node_tokens(deployment).front(), timeout} {}
 
-Result<StandbyProgress> StandbyClient::fetch_progress() {
-  const auto body = client_.send_request({"GET", kStandbyProgressPath});
+Result<StandbyProgress> StandbyClient::fetch_progress(bool is_awaited) {
+  const auto body = client_.send_request(
+      {"GET", is_awaited ? fmt::format("{}?{}=1", kStandbyProgressPath, kAwaitedParameter)
+                         : kStandbyProgressPath});
   if (!body) {
     return make_error("cannot reach the standby at {}: {}", url_, body.error().message);
   }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/reference_data.h"
 #include "io/http_client.h"
@@ -9,6 +11,8 @@
 namespace kestrel {
 
 inline constexpr const char* kStandbyProgressPath = "/internal/v1/standby-progress";
+/// A query parameter of that path: an action waits, so the standby copies the audit record at once.
+inline constexpr const char* kAwaitedParameter = "awaited";
 
 /// The generation that a standby's promotion has started.
 struct Promotion {
@@ -21,6 +25,22 @@ struct Promotion {
   }
 };
 
+/// The parts of a config and its secrets that can change within a generation. The log has neither,
+/// so a promotion uses the standby's own files.
+struct FileSummary {
+  std::size_t engine_count = 0;
+  std::vector<std::string> password_key_fingerprints;  // The first is that of the key in use.
+  std::string secrets_fingerprint;
+
+  /// Fails if a cluster with these files would lose an action of one with `cluster_files`. Files
+  /// that are one step of a rotation apart pass.
+  [[nodiscard]] Result<> check_supports(const FileSummary& cluster_files) const;
+  /// Also fails for any other difference in the secrets, such as a token that was retired.
+  [[nodiscard]] Result<> check_is_current(const FileSummary& cluster_files) const;
+};
+
+[[nodiscard]] FileSummary summarize_files(const Deployment& deployment);
+
 /// What a standby answers at kStandbyProgressPath.
 struct StandbyProgress {
   std::string state;
@@ -29,6 +49,8 @@ struct StandbyProgress {
   Sequence synced_sequence{};
   std::optional<Duration> lag;  // Unknown until its process has been current once.
   std::optional<Promotion> promotion;
+  FileSummary files;
+  std::map<std::string, std::uint64_t> audit_file_sizes;  // Synced bytes, by file name.
 
   /// Fails unless the standby copies the stream of `genesis`.
   [[nodiscard]] Result<> check_genesis(const Genesis& genesis) const;
@@ -44,7 +66,7 @@ class StandbyClient {
   /// Requires a config with a standby.
   StandbyClient(const Deployment& deployment, Duration timeout);
 
-  [[nodiscard]] Result<StandbyProgress> fetch_progress();
+  [[nodiscard]] Result<StandbyProgress> fetch_progress(bool is_awaited = false);
 
  private:
   std::string url_;

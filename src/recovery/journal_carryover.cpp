@@ -104,7 +104,7 @@ class JournalSources {
     return {};
   }
 
-  /// Reads `range`, a generation's prefix, and appends the parts that no source has or trimmed.
+  /// Reads `range`, of one generation, and appends the parts that no source has or trimmed.
   Result<> find_holes(SequenceRange range, std::vector<SequenceRange>& holes) {
     KESTREL_RETURN_IF_ERROR(open_generation(range));
     for (Sequence after = std::max(range.after, trimmed_sequence_); after < range.last;) {
@@ -239,12 +239,15 @@ Result<> write_journals(JournalSources& sources, JournalLayout layout, const Gen
 
 }  // namespace
 
-Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state) {
+Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state, Sequence after) {
   auto sources = JournalSources::open(state);
   KESTREL_RETURN_IF_ERROR(sources);
   std::vector<SequenceRange> holes;
   for (const Sequence last : state.next_genesis.previous_last_sequences) {
-    KESTREL_RETURN_IF_ERROR(sources->find_holes(get_generation_prefix(last), holes));
+    if (last > after) {
+      KESTREL_RETURN_IF_ERROR(
+          sources->find_holes({std::max(after, get_generation_prefix(last).after), last}, holes));
+    }
   }
   return holes;
 }

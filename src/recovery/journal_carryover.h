@@ -15,8 +15,10 @@ enum class JournalTransfer : std::uint8_t {
   kLink,
 };
 
-/// Reads every surviving event, and returns the ranges that no source has and none has trimmed.
-[[nodiscard]] Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state);
+/// Reads every surviving event after `after`, and returns the ranges that no source has and none
+/// has trimmed.
+[[nodiscard]] Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state,
+                                                                    Sequence after = {});
 
 /// Fills the new `directory` with the trade journals of all generations that precede
 /// `state.next_genesis`, through their surviving sequences. Each event comes from a source that has

@@ -17,6 +17,7 @@
 #include "recovery/new_generation.h"
 #include "recovery/promotion_record.h"
 #include "recovery/standby_process.h"
+#include "recovery/synced_position.h"
 #include "recovery/voided_executions.h"
 #include "replication/log_replay.h"
 #include "storage/posix_disk.h"
@@ -29,6 +30,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLockTimeout = 30s;
 constexpr Duration kLockInterval = 20ms;
+/// Bounds the time for which a promotion reads the trade journal.
+constexpr std::uint64_t kMaxVerifiedEventCount = 50'000'000;
 
 /// Returns the end of the standby's log, which may be growing.
 Result<LogCursor> find_log_end(const fs::path& standby_directory) {
@@ -36,9 +39,29 @@ Result<LogCursor> find_log_end(const fs::path& standby_directory) {
                  .and_then([](const auto& disk) { return find_last_stored_cursor(*disk); });
   if (!end || end->index == 0) {
     return make_error("{} has no copy of the sequencer's log{}", standby_directory.string(),
-                      end ? "; the standby has never caught up" : ": " + end.error().message);
+                      end ? "; the standby has never caught up, or its files are corrupt"
+                          : ": " + end.error().message);
   }
   return end;
+}
+
+/// Fails if the copy may lack a confirmed action.
+Result<> check_copy_is_complete(const fs::path& standby_directory) {
+  // It is read first, because the log of a running standby grows.
+  const auto position = read_synced_position(standby_directory);
+  KESTREL_RETURN_IF_ERROR(position);
+  const auto log_end = find_log_end(standby_directory);
+  KESTREL_RETURN_IF_ERROR(log_end);
+  if (!*position) {
+    return make_error("the standby has not finished its first copy");
+  }
+  if (log_end->index < (*position)->log_index) {
+    return make_error(
+        "the copied log is corrupt: it ends at index {}, but was synced through index {} and "
+        "sequence {}",
+        log_end->index, (*position)->log_index, (*position)->sequence);
+  }
+  return {};
 }
 
 /// The generation record reaches a promotion's generation once its cluster is installed.
@@ -71,14 +94,49 @@ Result<FileDescriptor> stop_follower(const fs::path& standby_directory, const Ge
   }
 }
 
-std::string format_loss_statement(const RestorePlan& plan, const fs::path& standby_directory,
-                                  WallTime end_time) {
+/// Returns the sequence that precedes the newest kMaxVerifiedEventCount events, or 0.
+Sequence find_verification_start(const Genesis& next_genesis) {
+  std::uint64_t remaining_count = kMaxVerifiedEventCount;
+  for (const Sequence last : next_genesis.previous_last_sequences | std::views::reverse) {
+    const std::uint64_t count = last - get_generation_range(get_generation(last)).after;
+    if (count > remaining_count) {
+      return last - remaining_count;
+    }
+    remaining_count -= count;
+  }
+  return {};
+}
+
+Result<std::string> describe_journal_losses(const SurvivingState& state) {
+  const Sequence start = find_verification_start(state.next_genesis);
+  const auto holes = find_journal_holes(state, start);
+  KESTREL_RETURN_IF_ERROR(holes);
+  std::string text;
+  for (const SequenceRange& hole : *holes) {
+    text += fmt::format(
+        "The trade journal has lost the sequences {} to {}. They are valid and count in the "
+        "balances, but cannot be exported.\n",
+        hole.after + 1, hole.last);
+  }
+  if (start != Sequence{}) {
+    text += fmt::format("The trade journal was not verified through sequence {}.\n", start);
+  }
+  return text;
+}
+
+/// `completeness` is the result of check_copy_is_complete.
+Result<std::string> format_loss_statement(const RestorePlan& plan,
+                                          const fs::path& standby_directory, WallTime end_time,
+                                          const Result<>& completeness) {
   const Sequence last_sequence = plan.state.last_sequence;
   std::string text = fmt::format(
       "Generation {} survives through sequence {}. The copied log ends at {}.\n"
-      "Later events, all open orders, and each action that was not confirmed and has a later "
-      "sequence are void.\n",
+      "All open orders, and each event and action with a later sequence, are void.\n",
       plan.genesis.generation, last_sequence, format_time(end_time));
+  if (!completeness) {
+    text += fmt::format("Confirmed actions may be void too, because {}.\n",
+                        completeness.error().message);
+  }
   for (const std::string& line : describe_surviving_matches(plan.cluster.get_deployment().cluster,
                                                             plan.genesis, plan.state)) {
     text += line + "\n";
@@ -94,11 +152,13 @@ std::string format_loss_statement(const RestorePlan& plan, const fs::path& stand
     text += fmt::format("The audit record has void actions at these sequences: {}.\n",
                         fmt::join(lost | std::views::keys, ", "));
   }
-  return text;
+  return describe_journal_losses(plan.state).map([&](const std::string& lines) {
+    return text + lines;
+  });
 }
 
 Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Genesis& genesis,
-                                             const RestoreOptions& options,
+                                             const RestoreOptions& options, bool accepts_data_loss,
                                              PromotionSummary& summary) {
   const fs::path standby_directory = standby.get_directory();
   auto layout = load_unresolved_layout(standby.config_path);
@@ -109,6 +169,14 @@ Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Ge
   KESTREL_RETURN_IF_ERROR(write_config(std::move(*layout)));
   KESTREL_RETURN_IF_ERROR(check_no_node_answers(standby));
   KESTREL_RETURN_IF_ERROR(find_log_end(standby_directory));
+  const Result<> completeness = check_copy_is_complete(standby_directory);
+  if (!completeness && !accepts_data_loss) {
+    return make_error(
+        "{} may lack confirmed actions, because {}; recover the old site or restore a backup, or "
+        "pass "
+        "--accept-data-loss",
+        standby_directory.string(), completeness.error().message);
+  }
   KESTREL_RETURN_IF_ERROR(
       check_generation_is_known(standby, genesis.generation, options.min_generation));
   const auto highest_generation = read_highest_generation(standby);
@@ -126,10 +194,18 @@ Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Ge
                    std::max(options.min_generation, highest_generation->value_or(0) + 1));
   KESTREL_RETURN_IF_ERROR(plan);
   const Genesis& next_genesis = plan->state.next_genesis;
+  if (next_genesis.engine_count > standby.cluster.engine_count) {
+    return make_error(
+        "the cluster had {} engines, but {} has {}; replace that file with the cluster's, or run "
+        "`kestrel cluster add-engine` on it, and repeat the promotion",
+        next_genesis.engine_count, standby.config_path.string(), standby.cluster.engine_count);
+  }
+  auto statement =
+      format_loss_statement(*plan, standby_directory, log_end->get_time().wall, completeness);
+  KESTREL_RETURN_IF_ERROR(statement);
   KESTREL_RETURN_IF_ERROR(write_promotion(standby_directory / kPromotionName,
                                           {next_genesis.generation, next_genesis.id}));
-  summary.loss_statement =
-      format_loss_statement(*plan, standby_directory, log_end->get_time().wall);
+  summary.loss_statement = std::move(*statement);
   summary.statement_path =
       options.directory / fmt::format("loss-statement.generation-{}.txt", genesis.generation);
   KESTREL_RETURN_IF_ERROR(
@@ -146,14 +222,14 @@ Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Ge
 }  // namespace
 
 Result<PromotionSummary> promote_standby(const fs::path& standby_directory,
-                                         const RestoreOptions& options) {
+                                         const RestoreOptions& options, bool accepts_data_loss) {
   const auto standby = load_standby_deployment(standby_directory);
   KESTREL_RETURN_IF_ERROR(standby);
   const auto genesis = load_genesis(*standby);
   KESTREL_RETURN_IF_ERROR(genesis);
   PromotionSummary summary;
   auto restore = create_cluster_directory(options.directory, [&] {
-    return fill_cluster_directory(*standby, *genesis, options, summary);
+    return fill_cluster_directory(*standby, *genesis, options, accepts_data_loss, summary);
   });
   KESTREL_RETURN_IF_ERROR(restore);
   summary.restore = std::move(*restore);

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
 #include <csignal>
 #include <future>
+#include <map>
+#include <ranges>
 #include <thread>
 
 #include "admin/audit/audit_mirror.h"
@@ -19,6 +22,7 @@
 #include "recovery/new_generation.h"
 #include "recovery/promotion_record.h"
 #include "recovery/restore.h"
+#include "recovery/synced_position.h"
 #include "standby/copy_source.h"
 #include "standby/follower.h"
 #include "standby/source_tracker.h"
@@ -53,13 +57,25 @@ std::uint64_t count_entries(Bytes entries) {
 /// Connects a Follower to the network, the clock and the operator.
 class StandbyProcess {
  public:
-  StandbyProcess(const Deployment& deployment, const Genesis& genesis, std::unique_ptr<Disk> disk)
-      : deployment_{deployment}, genesis_{genesis}, disk_{std::move(disk)} {}
+  StandbyProcess(const Deployment& deployment, const Genesis& genesis, std::unique_ptr<Disk> disk,
+                 std::optional<SyncedPosition> recorded_position, admin::AuditStore& audit_store)
+      : deployment_{deployment},
+        genesis_{genesis},
+        audit_store_{audit_store},
+        disk_{std::move(disk)},
+        recorded_position_{recorded_position} {}
 
   void add_routes(HttpRouter& router) {
     add_status_routes(router, {"standby", "standby"}, metrics_, deployment_.get_directory());
-    const auto serve_progress = [this](const ReceivedRequest&) {
-      return HttpResponse{.body = format_standby_progress(get_progress())};
+    const auto serve_progress = [this](const ReceivedRequest& request) {
+      if (!request.get_query_value(kAwaitedParameter).empty()) {
+        const std::scoped_lock lock{mutex_};
+        ++audit_request_count_;
+        audit_condition_.notify_all();
+      }
+      StandbyProgress progress = get_progress();
+      progress.audit_file_sizes = audit_store_.get_file_sizes();
+      return HttpResponse{.body = format_standby_progress(progress)};
     };
     router.add_route("GET", kStandbyProgressPath,
                      {.handler = serve_progress, .is_persistent = true});
@@ -77,6 +93,10 @@ class StandbyProcess {
         disk_.reset();
       } else if (promotion) {
         result = copy_next_part();
+        if (auto record_result = record_synced_position(); !record_result) {
+          follower_.reset();  // Its sequence must not be reported.
+          result = std::move(record_result);
+        }
       }
       delay = result ? start_time + kMinRequestInterval - read_clocks().monotonic : kRetryInterval;
       delay = follower_ ? delay : kReopenInterval;
@@ -84,16 +104,21 @@ class StandbyProcess {
     }
   }
 
-  void follow_audit_record(admin::AuditStore& store, const std::stop_token& stop_token) {
-    do {
-      bool is_copied = false;
-      for (const NodeConfig& node : deployment_.nodes) {
-        if (node.id.role == Role::kAdmin && !stop_token.stop_requested()) {
-          is_copied = admin::copy_audit_files(deployment_, node, store).has_value() || is_copied;
-        }
-      }
-      audit_failure_gauge_.set(is_copied ? 0 : 1);
-    } while (sleep_unless_stopped(stop_token, kAuditInterval) && !get_progress().promotion);
+  /// Each admin node has a thread, so that an unreachable one delays no other's actions.
+  void follow_audit_record(const NodeConfig& node, const std::stop_token& stop_token) {
+    std::unique_lock lock{mutex_};
+    while (!stop_token.stop_requested() && !progress_.promotion) {
+      const std::uint64_t request_count = audit_request_count_;
+      lock.unlock();
+      const bool is_copied = admin::copy_audit_files(deployment_, node, audit_store_).has_value();
+      sleep_unless_stopped(stop_token, is_copied ? kMinRequestInterval : kRetryInterval);
+      lock.lock();
+      is_audit_copied_[node.id] = is_copied;
+      audit_failure_gauge_.set(
+          std::ranges::any_of(is_audit_copied_ | std::views::values, std::identity{}) ? 0 : 1);
+      audit_condition_.wait_for(lock, stop_token, kAuditInterval,
+                                [&] { return audit_request_count_ != request_count; });
+    }
   }
 
   [[nodiscard]] StandbyProgress get_progress() {
@@ -145,6 +170,20 @@ class StandbyProcess {
       return make_error("{}: {}", format_node_name(node.id), result.error().message);
     }
     return {};
+  }
+
+  Result<> record_synced_position() {
+    if (!follower_) {
+      return {};
+    }
+    const SyncedPosition position{follower_->get_synced_index(), follower_->get_synced_sequence()};
+    if (recorded_position_ ? position.sequence <= recorded_position_->sequence
+                           : !tracker_.get_current_time()) {
+      return {};
+    }
+    return write_synced_position(deployment_.get_directory(), position).map([&] {
+      recorded_position_ = position;
+    });
   }
 
   Result<> copy_from_replica(const NodeConfig& node) {
@@ -222,8 +261,8 @@ class StandbyProcess {
     if (follower_) {
       progress_.synced_sequence = follower_->get_synced_sequence();
       sequence_gauge_.set(to_underlying(progress_.synced_sequence));
+      current_time_ = tracker_.get_current_time();
     }
-    current_time_ = tracker_.get_current_time();
   }
 
   struct Link {
@@ -233,18 +272,23 @@ class StandbyProcess {
 
   const Deployment& deployment_;
   const Genesis& genesis_;
+  admin::AuditStore& audit_store_;
   const MonotonicTime start_time_ = read_clocks().monotonic;
   // Of the thread in follow_log.
   std::unique_ptr<Disk> disk_;
+  std::optional<SyncedPosition> recorded_position_;
   std::unique_ptr<Follower> follower_;
   SourceTracker tracker_;
   std::array<Link, kReplicaCount> links_;  // Of the only Transfer in progress.
   std::optional<Transfer> prefetch_;       // The expected next request.
   unsigned next_recorded_generation_ = 0;
 
-  std::mutex mutex_;  // Guards the next two members.
-  StandbyProgress progress_{.genesis_id = genesis_.id};
+  std::mutex mutex_;  // Guards the next five members.
+  StandbyProgress progress_{.genesis_id = genesis_.id, .files = summarize_files(deployment_)};
   std::optional<MonotonicTime> current_time_;
+  std::condition_variable_any audit_condition_;
+  std::uint64_t audit_request_count_ = 0;
+  std::map<NodeId, bool> is_audit_copied_;  // By the newest attempt at each admin node.
 
   Metrics metrics_;
   Metric& sequence_gauge_ =
@@ -325,15 +369,22 @@ Result<> run_standby(const fs::path& directory) {
       replace_whole_file(deployment->get_directory() / kStandbyMarkName, "", kPublicFileMode));
   const auto audit = admin::AuditStore::open(deployment->get_directory() / kBackupAuditName, "");
   KESTREL_RETURN_IF_ERROR(audit);
+  const auto recorded_position = read_synced_position(deployment->get_directory());
+  KESTREL_RETURN_IF_ERROR(recorded_position);
 
-  StandbyProcess process{*deployment, *genesis, std::move(*disk)};
+  StandbyProcess process{*deployment, *genesis, std::move(*disk), *recorded_position, **audit};
   HttpServer server;
   process.add_routes(server.get_router());
   KESTREL_RETURN_IF_ERROR(server.start(deployment->standby.address, deployment->standby.port));
   spdlog::info("started on {}:{}", deployment->standby.address, deployment->standby.port);
   const std::jthread log_thread{std::bind_front(&StandbyProcess::follow_log, &process)};
-  const std::jthread audit_thread{
-      std::bind_front(&StandbyProcess::follow_audit_record, &process, std::ref(**audit))};
+  std::vector<std::jthread> audit_threads;
+  for (const NodeConfig& node : deployment->nodes) {
+    if (node.id.role == Role::kAdmin) {
+      audit_threads.emplace_back(
+          std::bind_front(&StandbyProcess::follow_audit_record, &process, std::cref(node)));
+    }
+  }
   constexpr timespec kHealthInterval{.tv_nsec = Duration{20ms} / 1ns};
   while (::sigtimedwait(&signals, nullptr, &kHealthInterval) < 0) {
     process.update_health();

@@ -32,6 +32,8 @@ class Follower {
 
   /// Returns the end of a whole match or action.
   [[nodiscard]] Sequence get_synced_sequence() const { return synced_sequence_; }
+  /// Returns the index of the last synced log entry.
+  [[nodiscard]] std::uint64_t get_synced_index() const { return log_end_.index; }
 
  private:
   Follower(Disk& disk, const ClusterConfig& config, const Genesis& genesis, JournalCopy journal);

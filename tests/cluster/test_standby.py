@@ -4,16 +4,19 @@ import collections
 import concurrent.futures
 import contextlib
 import json
+import os
+import re
 import signal
 import threading
+import uuid
 
 import pytest
 
 from kestrel_client import RejectReason, Side, parse_price
 from support.cluster import Cluster, kill_nodes, run_kestrel
 from support.hosts import draw_loopback_network
-from support.recovery import (SMALL_JOURNALS, expect_failure, resume_market, start_new_generation,
-                              trade_and_wait)
+from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, resume_market,
+                              start_new_generation, trade_and_wait)
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.sites import SiteHosts
@@ -97,8 +100,6 @@ def test_copy_survives_restarts_failovers_trimmed_logs_and_day_rolls(start_with_
                    day_starts)
     trades, first_day_trades = desk.export_trades(), desk.export_trades("--day-number", 1)
     records = desk.fetch_audit_records()
-    wait_until(lambda: any(f'"sequence":{deposit["sequence"]},' in path.read_text()
-                           for path in standby.directory.glob("audit/*.jsonl")), "the audit copy")
 
     promoted_cluster, statement = promote_standby(cluster, standby)
     desk = RiskDesk(promoted_cluster)
@@ -212,6 +213,152 @@ def test_promotion_needs_a_fenced_site_which_then_cannot_start(start_with_standb
     kill_nodes([promoted_cluster.gateways[0]])
     promoted_cluster.start_nodes()
     assert RiskDesk(promoted_cluster).fetch_json("account show 1")["killed"]
+
+
+def run_local_promotion(standby: Standby, *options: str, expected_exit_code: int = 0) -> str:
+    """Return the output of a promotion into a sibling directory, whose nodes are not started."""
+    result = standby.run_promotion(standby.directory.with_name("promoted"),
+                                   [f"{draw_loopback_network()}.1"], FENCE_OPTION, *options,
+                                   expected_exit_code=expected_exit_code)
+    return result.stdout + result.stderr
+
+
+def expect_incomplete_copy(standby: Standby, expected_cause: str) -> LossStatement:
+    """Check that the promotion needs --accept-data-loss, and that its statement has the cause."""
+    assert expected_cause in run_local_promotion(standby, expected_exit_code=1)
+    assert not (standby.directory / "promoted").exists()
+    output = run_local_promotion(standby, "--accept-data-loss")
+    assert f"Confirmed actions may be void too, because {expected_cause}" in output
+    return LossStatement.parse(output)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_promotion_refuses_a_log_that_has_lost_confirmed_actions(start_with_standby, is_restarted):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    desk = RiskDesk(cluster)
+    standby.start_process()
+    desk.run_command("account kill 1")
+    [log_path] = standby.directory.glob("sequencer/log-*")
+    offset = log_path.stat().st_size
+    withdrawal = desk.fetch_json("account withdraw 2 1")
+    cluster.run_command("down", "--force")
+    standby.kill_process()
+    corrupt_file(log_path, offset)
+    if is_restarted:
+        standby.start_process()
+        standby.wait_for_state("failing")
+    statement = expect_incomplete_copy(standby, "the copied log is corrupt")
+    assert statement.last_sequence < withdrawal["sequence"]
+
+
+def test_promotion_refuses_a_standby_that_has_never_been_current(start_with_standby):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    trade_and_wait(cluster, 100)
+    survivor, *other_replicas = cluster.get_nodes("sequencer")
+    wait_until(lambda: run_kestrel("journal", "log", survivor.data_directory, "--json",
+                                   "--account-id=1").stdout, "the login in the survivor's log")
+    kill_nodes(other_replicas)
+    wait_until(lambda: survivor.send_request("GET", "/health")[0] != 200, "an unhealthy replica")
+    standby.start_process()
+    wait_until(lambda: standby.fetch_metric("standby_synced_sequence"), "a part of the log")
+    cluster.run_command("down", "--force")
+    expect_incomplete_copy(standby, "the standby has not finished its first copy")
+
+
+@pytest.mark.parametrize("damage_file", [lambda path: corrupt_file(path, 5000), os.unlink],
+                         ids=["corrupt", "removed"])
+def test_statement_names_the_sequences_that_the_journal_has_lost(start_with_standby,
+                                                                 promote_standby, damage_file):
+    cluster, standby = start_with_standby(*SMALL_JOURNALS, LONG_TIMEOUT)
+    standby.start_process()
+    trade_and_wait(cluster, 20_000, LARGE_ACCOUNT_IDS[0])
+    standby.wait_until_current()
+    damage_file(min(standby.directory.glob("sequencer/trades.*.segment")))
+    promoted_cluster, _ = promote_standby(cluster, standby)
+    statement = (promoted_cluster.directory / "loss-statement.generation-0.txt").read_text()
+    [lost_range] = re.findall(r"has lost the sequences \d+ to \d+", statement)
+    error = RiskDesk(promoted_cluster).run_command("trades export", expected_exit_code=1).stderr
+    assert lost_range in error
+
+
+def test_import_without_a_change_waits_for_the_earlier_action(start_with_standby, tmp_path):
+    cluster, standby = start_with_standby("standby.timeout=1s")
+    config_path = standby.directory / "cluster.toml"
+    config_text = config_path.read_text()
+    for node in cluster.get_nodes("sequencer"):  # The standby answers, but reaches no replica.
+        http_port = node.http_address.rpartition(":")[2]
+        config_text = config_text.replace(f"http_port = {http_port}\n",
+                                          f"http_port = {int(http_port) + 20_000}\n")
+    config_path.write_text(config_text)
+    standby.start_process()
+    accounts_path = tmp_path / "update.csv"
+    accounts_path.write_text("account_id,balance\n1,7\n")
+    for expected_row_count in 1, 0:
+        result = RiskDesk(cluster).run_command("account import --update --json", accounts_path,
+                                               expected_exit_code=UNCONFIRMED_EXIT_CODE)
+        body = json.loads(result.stdout)
+        assert (body["code"], body["changed_row_count"]) == ("not_copied", expected_row_count)
+        assert "the standby has synced sequence 0" in body["error"]
+
+
+def test_confirmed_action_has_its_audit_record_at_the_standby(start_with_standby):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    standby.start_process()
+    for command in 5 * ["account withdraw 1 1", "account kill 2"]:
+        sequence = RiskDesk(cluster).fetch_json(command)["sequence"]
+        assert any(f'"outcome":"applied","sequence":{sequence},' in path.read_text()
+                   for path in standby.directory.glob("audit/*.jsonl"))
+
+
+def restart_cluster(cluster: Cluster) -> None:
+    cluster.run_command("down")
+    cluster.start_nodes()
+
+
+def test_outdated_secrets_at_the_standby_are_reported(start_with_standby, promote_standby):
+    cluster, standby = start_with_standby("standby.timeout=5s")
+    desk = RiskDesk(cluster)
+    standby.start_process()
+    cluster.run_command("rotate-secret", "password_key", "add")
+    restart_cluster(cluster)
+    wait_until(lambda: desk.start_command("account kill 2").wait() == 0, "a confirmation")
+    result = run_kestrel("standby", "status", cluster.directory, expected_exit_code=1)
+    assert "secrets.toml has other secrets" in result.stderr
+    cluster.nodes["admin-0"].wait_for_metric("admin_standby_failing")
+
+    cluster.run_command("rotate-secret", "password_key", "activate")
+    restart_cluster(cluster)
+    command = f"login reset-password U00001 --request-id {uuid.uuid4()}"
+    result = desk.run_command(command, expected_exit_code=UNCONFIRMED_EXIT_CODE)
+    assert "lacks the password_key in use" in result.stderr
+    standby.kill_process()
+    standby.copy_cluster_files()
+    standby.start_process()
+    standby.wait_until_current()
+    password = desk.fetch_json(command)["password"]
+    promoted_cluster, _ = promote_standby(cluster, standby)
+    promoted_cluster.passwords["U00001"] = password
+    assert open_session(promoted_cluster).query_balance().balance == BALANCE
+
+
+def test_engine_that_the_standby_config_lacks_is_reported(start_with_standby, promote_standby):
+    cluster, standby = start_with_standby("standby.timeout=1s")
+    desk = RiskDesk(cluster)
+    standby.start_process()
+    add_engine_options = ["--on", *3 * [cluster.config["hosts"][0]["name"]]]
+    cluster.run_command("add-engine", *add_engine_options)
+    restart_cluster(cluster)
+    standby.wait_until_current()
+    for verb in "end", "start":
+        result = desk.run_command(desk.format_day_command(verb),
+                                  expected_exit_code=UNCONFIRMED_EXIT_CODE)
+        assert "cluster.toml has 2 engines, not 3" in result.stderr
+    standby.wait_until_current()
+    cluster.run_command("down", "--force")
+    assert "the cluster had 3 engines" in run_local_promotion(standby, expected_exit_code=1)
+    run_kestrel("cluster", "add-engine", standby.directory, *add_engine_options)
+    _, statement = promote_standby(cluster, standby)
+    assert len(statement.void_match_ranges) == 3
 
 
 class SiteLoad:

@@ -194,7 +194,7 @@ bool ActionAttempt::check_completion() {
 }
 
 bool ActionAttempt::check_standby_copy() {
-  const auto status = standby_->check_has_synced(awaited_sequence_, standby_wait_time_);
+  const auto status = standby_->check_has_synced(awaited_position_, standby_wait_time_);
   if (!status) {
     return false;
   }
@@ -211,14 +211,17 @@ void ActionAttempt::await_standby_copy() {
       submission_.batch.front().is_dry_run) {
     return;
   }
-  // An action with a completion check has had effects after its own sequence.
-  const ApiResult<Sequence> sequence =
-      submission_.check_completion ? call_->begin_read() : reply_->get_reply()->sequence;
+  // An action with a completion check has had effects after its own sequence. An import that has
+  // changed nothing has no sequence, and confirms the values of earlier actions.
+  const Sequence own_sequence = reply_->get_reply()->sequence;
+  const ApiResult<Sequence> sequence = submission_.check_completion || own_sequence == Sequence{}
+                                           ? call_->begin_read()
+                                           : own_sequence;
   if (!sequence) {
     report_missing_copy(sequence.error().message);
     return;
   }
-  awaited_sequence_ = *sequence;
+  awaited_position_ = {*sequence, audit_.get_store().get_own_file_name(), file_size_};
   standby_wait_time_ = read_clocks().monotonic;
   step_ = &ActionAttempt::check_standby_copy;
 }

@@ -16,7 +16,8 @@ namespace kestrel::admin {
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
 /// Only the kill switch proceeds without that: its request carries its record to the sequencer.
-/// If the cluster has a standby, an applied action is confirmed only once that has synced it.
+/// If the cluster has a standby, an applied action is confirmed only once that has synced it
+/// and its outcome's record.
 class ActionAttempt {
  public:
   /// `record` describes `request`, with an unknown outcome. `standby` is null if there is none.
@@ -75,7 +76,7 @@ class ActionAttempt {
   Submission submission_;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
   MonotonicTime standby_wait_time_;      // The start of the current wait for the standby.
-  Sequence awaited_sequence_{};
+  ActionPosition awaited_position_;
   bool is_not_copied_ = false;
   MonotonicTime retry_time_;
   Duration retry_interval_ = 20ms;

@@ -40,13 +40,14 @@ Result<AuditStore::FileSizes> fetch_file_sizes(const Deployment& deployment,
   return sizes.get<AuditStore::FileSizes>();
 }
 
-/// Calls `visit_lines` with the lines of `peer` that follow the result of `get_sizes`.
+/// Calls `visit_lines` with the lines of `peer` that follow the result of `get_sizes`. It continues
+/// after a file that fails, and returns the first failure.
 Result<> fetch_lines(const Deployment& deployment, const NodeConfig& peer, const auto& get_sizes,
                      const auto& visit_lines) {
   const auto peer_sizes = fetch_file_sizes(deployment, peer);
   KESTREL_RETURN_IF_ERROR(peer_sizes);
   AuditStore::FileSizes sizes = get_sizes();  // Read last: the own file is never behind its copy.
-  for (const auto& [file_name, peer_size] : *peer_sizes) {
+  const auto fetch_file = [&](const std::string& file_name, std::uint64_t peer_size) -> Result<> {
     for (std::uint64_t offset = sizes[file_name]; offset < peer_size;) {
       const auto lines = send_node_request(
           deployment, peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout);
@@ -54,8 +55,15 @@ Result<> fetch_lines(const Deployment& deployment, const NodeConfig& peer, const
       KESTREL_RETURN_IF_ERROR(visit_lines(file_name, offset, *lines));
       offset += lines->size();
     }
+    return {};
+  };
+  Result<> result;
+  for (const auto& [file_name, peer_size] : *peer_sizes) {
+    if (auto file_result = fetch_file(file_name, peer_size); result) {
+      result = std::move(file_result);
+    }
   }
-  return {};
+  return result;
 }
 
 }  // namespace

@@ -39,11 +39,14 @@ class Standby(contextlib.AbstractContextManager["Standby"]):
         self._cluster = cluster
         self._process: subprocess.Popen[bytes] | None = None
         directory.mkdir()
-        for name in COPIED_FILE_NAMES:
-            shutil.copy(cluster.directory / name, directory)
+        self.copy_cluster_files()
 
     def __exit__(self, *_: object) -> None:
         self.kill_process()
+
+    def copy_cluster_files(self) -> None:
+        for name in COPIED_FILE_NAMES:
+            shutil.copy(self._cluster.directory / name, self.directory)
 
     def start_process(self) -> None:
         with open(self.directory.with_suffix(".log"), "a") as log:

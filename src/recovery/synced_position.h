@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "core/ids.h"
+#include "core/result.h"
+
+namespace kestrel {
+
+/// The end of what a standby has reported as synced. A log that ends at a corrupt entry looks like
+/// one that a crash has cut, so the standby records this outside the log, before it reports it. The
+/// record is absent until the standby has been current once, and never decreases.
+struct SyncedPosition {
+  std::uint64_t log_index = 0;
+  Sequence sequence{};
+};
+
+[[nodiscard]] Result<std::optional<SyncedPosition>> read_synced_position(
+    const std::filesystem::path& standby_directory);
+[[nodiscard]] Result<> write_synced_position(const std::filesystem::path& standby_directory,
+                                             SyncedPosition position);
+
+}  // namespace kestrel
