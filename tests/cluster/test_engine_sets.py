@@ -10,6 +10,7 @@ from kestrel_client import (
     Accepted, AccountReady, Canceled, Client, Executed, RejectReason, Side, format_price,
 )
 from kestrel_client.messages import AccountQuery, AccountQueryResponse, SystemEvent
+from support.bench import SHORT_LOAD, run_bench
 from support.cluster import Cluster, kill_nodes
 from support.fix import Adapter
 from support.recovery import start_new_generation
@@ -159,6 +160,14 @@ def test_sets_survive_a_new_generation(cluster, desk):
     session = open_session(cluster)
     session.expect_order_reject(RejectReason.ENGINE_NOT_ALLOWED, symbol=SYMBOLS[1])
     session.spend_remaining_balance(FULL_QUANTITY)
+
+
+def test_bench_checks_accounts_whose_sets_precede_its_history(start_cluster):
+    cluster = start_cluster()
+    RiskDesk(cluster).apply_action("account set-engines 1 0")
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    run_bench(*SHORT_LOAD, "--config", cluster.config_path, "--yes")
 
 
 def test_import_sets_the_engines_that_the_export_lists(cluster, desk, tmp_path: Path):

@@ -121,13 +121,17 @@ bool EngineLogCheck::is_unfenced(const AccountState& account, std::size_t index)
   if (fences_[index].epoch >= account.spent_epoch) {
     return false;
   }
-  const auto sets = account.shard.engine_sets.find(account.id);
-  if (sets == account.shard.engine_sets.end() || fences_[index].gateway_id != kNoGateway) {
+  if (fences_[index].gateway_id != kNoGateway) {
     return true;
   }
-  const auto later_set = sets->second.lower_bound(account.spent_epoch);
-  return later_set == sets->second.begin() ||
-         (std::prev(later_set)->second & make_engine_mask(static_cast<EngineId>(index))) != 0;
+  if (const auto sets = account.shard.engine_sets.find(account.id);
+      sets != account.shard.engine_sets.end()) {
+    if (const auto later_set = sets->second.lower_bound(account.spent_epoch);
+        later_set != sets->second.begin()) {
+      return (std::prev(later_set)->second & make_engine_mask(static_cast<EngineId>(index))) != 0;
+    }
+  }
+  return !account.shard.has_unknown_engine_sets;
 }
 
 void EngineLogCheck::report_unlogged_order(const AccountState& account, const Order& order) const {
