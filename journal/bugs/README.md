@@ -73,8 +73,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
 - [busy-plain-login](busy-plain-login.md): a busy account's plain client could never complete a login
+- [cancel-label-after-failover](cancel-label-after-failover.md): the drop copy misses the ClOrdID of a cancel or reduction that a gateway failover repeats
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [changed-auction](changed-auction.md): an order for the open executed in the closing auction
+- [checker-earlier-engine-set](checker-earlier-engine-set.md): `kestrel bench --config` reports a P2 violation for an account whose engine set precedes the checked stream
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [checkpoint-stream-gap](checkpoint-stream-gap.md): each checkpoint of the sequencer interrupted the trade stream
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
@@ -376,6 +378,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-13](records-13.md): a corrupt audit file went into the backup
 - [records-14](records-14.md): one bad block made a replica without a retention limit give up all that its peers had trimmed
 - [records-15](records-15.md): after `move`, `cluster down` on the old host stopped nothing
+- [reduction-in-drop-copy](reduction-in-drop-copy.md): the drop copy and a rebuild disagree with a FIX session about a size reduction
 - [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
 - [references-2](references-2.md): a stopped C++ client refuses `cancel_orders` directly after `move_to_gateway`
 - [references-3](references-3.md): the FIX adapter applies an expired imported order's cancel to the next day's order

@@ -18,9 +18,6 @@ priority. The gateway forwards it, the record shows it as `modified`, and the ga
 rule of the log changes. The adapter repeats it after a failover. An OUCH Replace would have lost the priority, and a reject would have
 broken the clients of 0.3.1.
 
-Remainder: a label does not say whether its Cancel serves a cancel or a replace. So the drop copy has Canceled for a replace to CumQty or
-less, and has Replaced at the first step of a reduction that an execution overtakes. The final ClOrdID and quantities are right.
-
 Test: `test_drop_copy_has_the_client_order_id_of_an_unchanged_replace`, `OrderTrackerTest.UnchangedReplaceIsRepeatedUntilAnEngineAnswers`
 and `OrderTrackerTest.SelfTradeDecrementConfirmsNoReduction` fail without the fix.
 

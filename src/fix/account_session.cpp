@@ -26,6 +26,7 @@ AccountSession::AccountSession(SessionContext& context, std::uint8_t index, Acco
 void AccountSession::on_session_start() {
   recovery_executed_quantities_.clear();
   tracker_.start_recovery(client_.get_grant(index_).value());
+  label_pending_cancels();
 }
 
 void AccountSession::on_session_resume() {
@@ -33,8 +34,15 @@ void AccountSession::on_session_resume() {
     if (const std::optional<Order> order = store_.find_open_order(order_id)) {
       const OrderTerms& terms = order_id == order->terms.order_id ? order->terms : order->new_terms;
       client_.label_request({false, index_, order_id, terms.client_order_id});
-      label_cancel(*order, order_id);
     }
+  }
+  label_pending_cancels();
+}
+
+/// The library repeats each pending Cancel after a login, without its label.
+void AccountSession::label_pending_cancels() {
+  for (const Order& order : store_.load_amended_orders()) {
+    label_cancel(order, order.terms.order_id);
   }
 }
 
@@ -89,7 +97,8 @@ void AccountSession::label_cancel(const Order& order, OrderId order_id) {
   if (order.has_pending_cancel()) {
     client_.label_request({true, index_, order_id, order.cancel_client_order_id});
   } else if (order.has_pending_reduction() && !order.is_mass_canceled) {
-    client_.label_request({true, index_, order_id, order.new_terms.client_order_id});
+    client_.label_request(
+        {true, index_, order_id, order.new_terms.client_order_id, order.new_terms.quantity});
   }
 }
 

@@ -248,6 +248,13 @@ bool LoginStore::has_pending_cancels() {
   return has_row;
 }
 
+std::vector<Order> LoginStore::load_amended_orders() {
+  return query_orders(
+      "SELECT * FROM orders INDEXED BY pending_cancels WHERE username = ? AND open_quantity > 0 "
+      "AND (cancel_client_order_id != '' OR is_mass_canceled OR new_order_id = order_id) "
+      "AND (cancel_client_order_id != '' OR new_order_id = order_id)");
+}
+
 Order LoginStore::create_order(const ouch::EnterOrder& entry, OrderTerms terms) {
   const std::uint64_t key = ++state_.last_serial_number;
   return {.key = key,

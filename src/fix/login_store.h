@@ -96,6 +96,8 @@ class LoginStore {
 
   /// Returns whether an open order has a pending cancel or reduction.
   [[nodiscard]] bool has_pending_cancels();
+  /// Returns the open orders with a pending OrderCancelRequest or reduction.
+  [[nodiscard]] std::vector<Order> load_amended_orders();
 
   /// Returns whether the last gateway session that reconciled the orders had cancel on disconnect.
   [[nodiscard]] bool has_cancel_on_disconnect() const { return state_.has_cancel_on_disconnect; }

@@ -7,6 +7,8 @@
 namespace kestrel::soup {
 namespace {
 
+constexpr std::string_view kReductionPrefix = "reduce_label=";
+
 std::string_view get_prefix(bool is_for_cancel) {
   return is_for_cancel ? "cancel_label=" : "order_label=";
 }
@@ -24,18 +26,26 @@ bool consume_number(std::string_view& text, auto& number) {
 }  // namespace
 
 std::string encode_label(const LabelPacket& label) {
+  if (label.target_quantity != 0) {
+    return fmt::format("{}{},{},{},{}", kReductionPrefix, label.account_index, label.order_id,
+                       label.target_quantity, label.text);
+  }
   return fmt::format("{}{},{},{}", get_prefix(label.is_for_cancel), label.account_index,
                      label.order_id, label.text);
 }
 
 std::optional<LabelPacket> decode_label(std::string_view packet) {
-  LabelPacket label{.is_for_cancel = packet.starts_with(get_prefix(true))};
-  if (!packet.starts_with(get_prefix(label.is_for_cancel))) {
+  const bool is_reduction = packet.starts_with(kReductionPrefix);
+  LabelPacket label{.is_for_cancel = is_reduction || packet.starts_with(get_prefix(true))};
+  const std::string_view prefix = is_reduction ? kReductionPrefix : get_prefix(label.is_for_cancel);
+  if (!packet.starts_with(prefix)) {
     return std::nullopt;
   }
-  label.text = packet.substr(get_prefix(label.is_for_cancel).size());
+  label.text = packet.substr(prefix.size());
   std::uint32_t order_id = 0;
   if (!consume_number(label.text, label.account_index) || !consume_number(label.text, order_id) ||
+      (is_reduction &&
+       (!consume_number(label.text, label.target_quantity) || label.target_quantity == 0)) ||
       label.text.empty() || label.text.size() > OrderLabel::kMaxSize) {
     return std::nullopt;
   }

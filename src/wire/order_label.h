@@ -5,6 +5,7 @@
 
 #include "core/flag.h"
 #include "core/ids.h"
+#include "core/money.h"
 #include "core/padded_text.h"
 #include "wire/message_type.h"
 
@@ -23,6 +24,8 @@ struct OrderLabel {
   AccountId account_id{};
   OrderId order_id{};
   std::array<char, kMaxSize> text{};  // Padded with zeros.
+  Quantity target_quantity = 0;       // See LabelPacket.
+  std::uint32_t padding = 0;
 
   [[nodiscard]] std::string_view get_text() const {
     const std::string_view padded{text.data(), text.size()};
@@ -32,12 +35,16 @@ struct OrderLabel {
 
 namespace soup {
 
-/// The text of a debug packet: `order_label=INDEX,USERREFNUM,TEXT`, or `cancel_label=...`.
+/// The text of a debug packet: `order_label=INDEX,USERREFNUM,TEXT`, `cancel_label=...`, or with a
+/// `target_quantity`, `reduce_label=INDEX,USERREFNUM,QUANTITY,TEXT`.
 struct LabelPacket {
   bool is_for_cancel = false;
   std::uint8_t account_index = 0;
   OrderId order_id{};
   std::string_view text;
+  /// The open plus executed quantity to which a Cancel or Modify reduces its order, perhaps in
+  /// several steps. 0 for any other request.
+  Quantity target_quantity = 0;
 
   bool operator==(const LabelPacket&) const = default;
 };

@@ -8,7 +8,7 @@ import pytest
 
 from kestrel_client import Executed
 from support.cluster import BUILD_DIRECTORY, run_program
-from support.fix import DropCopy, RawConnection, format_admin_urls
+from support.fix import DropCopy, RawConnection, format_admin_urls, make_status_request
 from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.waiting import wait_for_value
 
@@ -42,6 +42,12 @@ def select_shared_fields(report):
 
 def receive_messages(initiator, count):
     return [initiator.receive_message() for _ in range(count)]
+
+
+def compare_reports(copy, reports):
+    """The drop copy has no pending OrdStatus, so `reports` must have none."""
+    copies = receive_messages(copy, len(reports))
+    assert list(map(select_shared_fields, copies)) == list(map(select_shared_fields, reports))
 
 
 def run_rebuild(adapter, token, *options, expected_exit_code=0):
@@ -103,8 +109,7 @@ def test_drop_copy_has_the_client_order_id_of_an_unchanged_replace(cluster, fix_
     reports.append(trader.expect_message(ExecType="F", ClOrdID="unchanged"))
     trader.send_replace("last", "unchanged")
     reports.append(trader.expect_message(ExecType=5, ClOrdID="last", LeavesQty=8))
-    copies = receive_messages(copy, len(reports))
-    assert list(map(select_shared_fields, copies)) == list(map(select_shared_fields, reports))
+    compare_reports(copy, reports)
 
     lose_state(fix_adapter, trader)
     run_rebuild(fix_adapter, cluster.admin_token)
@@ -112,6 +117,60 @@ def test_drop_copy_has_the_client_order_id_of_an_unchanged_replace(cluster, fix_
     trader = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
     trader.expect_message(ExecType="F", ClOrdID="unchanged")
     trader.expect_message(ExecType="I", ClOrdID="last", LeavesQty=8)
+
+
+def test_replace_to_the_executed_quantity_fills_the_order_in_the_record(cluster, fix_adapter,
+                                                                        drop_copy):
+    copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
+    trader = fix_adapter.start_initiator().wait_for_logon()
+    reports = [trader.enter_order("original")]
+    open_session(cluster, 2).execute_order(4, side="S")
+    reports.append(trader.expect_message(ExecType="F"))
+    trader.send_replace("reduced", "original", OrderQty=3)
+    reports.append(trader.expect_message(ExecType=5, OrdStatus=2, OrderQty=4))
+    compare_reports(copy, reports)
+
+    lose_state(fix_adapter, trader)
+    run_rebuild(fix_adapter, cluster.admin_token)
+    fix_adapter.start_process()
+    trader = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
+    trader.expect_message(ExecType="F", ClOrdID="original")
+    trader.expect_message(ExecType="I", ClOrdID="reduced", OrdStatus=2, OrderQty=4)
+
+
+def expect_order_status(trader, client_order_id, expected_status):
+    trader.send_message(make_status_request(client_order_id))
+    trader.expect_message(ExecType="I", OrdStatus=expected_status)
+
+
+def test_drop_copy_confirms_an_overtaken_reduction_at_its_last_step(cluster, fix_adapter,
+                                                                    drop_copy):
+    copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
+    trader = fix_adapter.start_initiator().wait_for_logon()
+    reports = [trader.enter_order("original")]
+    seller = open_session(cluster, 2, gateway_index=1)
+    cluster.set_fault_rules("engine-0", {"sources": ["gateway-0"], "drop": 1})
+    trader.send_replace("reduced", "original", OrderQty=5)
+    expect_order_status(trader, "original", "E")
+    seller.execute_order(3, side="S")
+    cluster.set_fault_rules("engine-0")
+    reports.append(trader.expect_message(ExecType="F", LeavesQty=7) | dict(OrdStatus="1"))
+    reports.append(trader.expect_message(ExecType="D", LeavesQty=5) | dict(OrdStatus="1"))
+    reports.append(trader.expect_message(ExecType=5, ClOrdID="reduced", LeavesQty=2))
+    compare_reports(copy, reports)
+
+
+def test_drop_copy_has_the_client_order_id_of_a_cancel_during_a_failover(cluster, fix_adapter,
+                                                                         drop_copy):
+    copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
+    trader = fix_adapter.start_initiator().wait_for_logon()
+    reports = [trader.enter_order("original")]
+    cluster.set_fault_rules("engine-0", {"sources": ["gateway-0"], "drop": 1})
+    trader.send_cancel("cancel", "original")
+    expect_order_status(trader, "original", 6)
+    cluster.gateways[0].kill()
+    reports.append(trader.expect_message(ExecType=4, ClOrdID="cancel"))
+    compare_reports(copy, reports)
 
 
 def test_drop_copy_sends_each_fill_once_through_failovers_and_restarts(cluster, desk, drop_copy):

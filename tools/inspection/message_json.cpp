@@ -112,7 +112,8 @@ Json describe_fields(const OrderLabel& label) {
           {"account_id", label.account_id},
           {"order_id", label.order_id},
           {"username", trim_text(label.username)},
-          {"text", label.get_text()}};
+          {"text", label.get_text()},
+          {"target_quantity", label.target_quantity}};
 }
 
 Json describe_fields(const DayRequest& /*request*/) { return {{"type", "day_request"}}; }

@@ -242,6 +242,9 @@ void OrderFormatter::append_event(std::size_t engine_index, const OrderEvent& ev
     row.add_text(kSymbol, trim_text(symbols_[to_underlying(event.instrument_id)]));
   }
   if (event.type == OrderEventType::kLabeled) {
+    if (event.label.target_quantity != 0) {
+      row.add_number(kQuantity, event.label.target_quantity);
+    }
     row.add_text(kUsername, trim_text(event.label.username));
     row.add_text(kLabel, event.label.get_text());
   } else if (event.type != OrderEventType::kCancelRejected) {

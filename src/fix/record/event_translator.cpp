@@ -33,16 +33,37 @@ Message execute_order(const RecordedEvent& event, Order& order) {
   return make_trade_report(order, execution);
 }
 
-/// `label` is the ClOrdID of the request that has caused `event`, if that is known.
+/// Returns whether `event` brings the order within the OrderQty of its labeled reduction. An
+/// execution that overtakes the first Cancel leaves it above, as in OrderTracker::reduce_order.
+bool completes_reduction(const RecordedEvent& event, const Order& order) {
+  const OrderTerms& target = order.new_terms;
+  return target.quantity != 0 && target.client_order_id != order.terms.client_order_id &&
+         (event.reason == "user" || event.type == Type::kModified) &&
+         (event.open_quantity == 0
+              ? event.executed_quantity >= target.quantity
+              : event.executed_quantity + event.open_quantity <= target.quantity);
+}
+
+/// The adapter repeats an unanswered rename after a failover.
+bool is_repeated_rename(const RecordedEvent& event, const Order& order) {
+  return event.type == Type::kModified && order.new_terms.quantity != 0 &&
+         order.new_terms.client_order_id == order.terms.client_order_id &&
+         event.open_quantity == order.open_quantity && event.side == order.side;
+}
+
+/// `label` is the ClOrdID of the cancel request that has caused `event`, if that is known.
 Message reduce_order(const RecordedEvent& event, const std::string& label, Order& order) {
-  const bool has_request = !label.empty() && label != order.terms.client_order_id &&
+  const bool is_replace = completes_reduction(event, order);
+  const std::string request_id =
+      is_replace ? std::exchange(order.new_terms, {}).client_order_id : label;
+  const bool has_request = !request_id.empty() && request_id != order.terms.client_order_id &&
                            (event.reason == "user" || event.type == Type::kModified);
   Message fields{{Tag::kText, event.reason}};
   if (has_request) {
-    fields.insert({{Tag::kClOrdId, label}, {Tag::kOrigClOrdId, order.terms.client_order_id}});
+    fields.insert({{Tag::kClOrdId, request_id}, {Tag::kOrigClOrdId, order.terms.client_order_id}});
   }
   order.side = event.side;
-  if (event.open_quantity == 0) {
+  if (event.open_quantity == 0 && !is_replace) {
     order.open_quantity = 0;
     order.status = event.reason == "expired" ? OrderStatus::kExpired : OrderStatus::kCanceled;
     return make_execution_report(order, static_cast<ExecType>(order.status), std::move(fields));
@@ -52,7 +73,7 @@ Message reduce_order(const RecordedEvent& event, const std::string& label, Order
   if (!has_request) {
     return make_restatement(order, event.type == Type::kModified ? "modified" : event.reason);
   }
-  order.terms.client_order_id = label;
+  order.terms.client_order_id = request_id;
   return make_execution_report(order, ExecType::kReplaced, std::move(fields));
 }
 
@@ -60,6 +81,7 @@ EventTranslator::Translation make_translation(const RecordedEvent& event, Messag
                                               Order order) {
   report.insert({{Tag::kExecId, event.id}, {Tag::kTransactTime, format_timestamp(event.time)}});
   std::string username = get_username(order);
+  order.new_terms = {};
   return {std::move(report), std::move(order), std::move(username)};
 }
 
@@ -110,9 +132,10 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_event(
       std::optional<Order> stored = find_order(event, event.terms.order_id);
       order = stored && stored->is_open() ? std::move(*stored) : make_order(event);  // After a gap.
       const std::string label = std::exchange(order.cancel_client_order_id, {});
-      if (event.type == Type::kModified && label == order.terms.client_order_id && !label.empty()) {
+      if (is_repeated_rename(event, order)) {
+        order.new_terms = {};
         orders_.save_order(order);
-        return std::nullopt;  // The adapter has repeated a rename after a failover.
+        return std::nullopt;
       }
       report = event.type == Type::kExecuted ? execute_order(event, order)
                                              : reduce_order(event, label, order);
@@ -125,7 +148,11 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_event(
 void EventTranslator::save_label(const RecordedEvent& event) {
   std::optional<Order> order = find_order(event, event.terms.order_id);
   if (event.type == Type::kCancelLabel && order && order->is_open()) {
-    order->cancel_client_order_id = event.label;
+    if (event.terms.quantity == 0) {
+      order->cancel_client_order_id = event.label;
+    } else {  // As in the adapter, a reduction stays pending until it is complete.
+      order->new_terms = {.client_order_id = event.label, .quantity = event.terms.quantity};
+    }
     orders_.save_order(*order);
   } else if (event.type == Type::kOrderLabel &&
              (!order || order->status == OrderStatus::kPendingNew)) {

@@ -332,7 +332,8 @@ void Session::on_debug_packet(std::string_view text) {
     OrderLabel label{.is_for_cancel = packet->is_for_cancel,
                      .username = username,
                      .account_id = account_ids_[packet->account_index],
-                     .order_id = packet->order_id};
+                     .order_id = packet->order_id,
+                     .target_quantity = packet->target_quantity};
     std::ranges::copy(packet->text, label.text.begin());
     context_.accounts.submit_label(label);
   }
