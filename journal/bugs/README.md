@@ -458,6 +458,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [runbook-10](runbook-10.md): a commented-out row created an instrument
 - [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
 - [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
+- [shed-after-drain](shed-after-drain.md): the C++ library refused orders for up to 250 ms after its backlog had drained
 - [sides-1](sides-1.md): a Mass Cancel from before End of Session canceled the other login's later orders
 - [sides-2](sides-2.md): C++ `cancel_orders` directly after `move_to_gateway` left the other login's orders open
 - [sides-3](sides-3.md): `log_out` missed a reverting Modify after an interrupted restatement

@@ -15,9 +15,11 @@ class OutputDelayMonitor {
  public:
   explicit OutputDelayMonitor(Duration max_delay) : max_delay_{max_delay} {}
 
-  /// Takes a sample once in `max_delay`.
+  /// Takes a sample once in `max_delay`. Between two, the output stops being late once it has
+  /// drained.
   void update_state(const RequestWriter& writer, ClientTransport& transport, MonotonicTime now) {
-    if (now - sample_time_ < max_delay_) [[likely]] {
+    const bool is_sample_due = now - sample_time_ >= max_delay_;
+    if (!is_sample_due && !is_late_) [[likely]] {
       return;
     }
     const std::uint64_t end_offset = writer.get_written_size() + writer.get_size();
@@ -25,6 +27,10 @@ class OutputDelayMonitor {
       sent_offset_ =
           writer.get_written_size() -
           std::min<std::uint64_t>(transport.get_queued_size(), writer.get_written_size());
+    }
+    if (!is_sample_due) {
+      is_late_ = end_offset >= sent_offset_ + kMinBacklogSize;
+      return;
     }
     is_late_ = sample_end_offset_ >= sent_offset_ + kMinBacklogSize;
     sample_time_ = now;

@@ -63,8 +63,10 @@ TEST_F(RequestTest, ShedsOrdersButNoCancelWhileOutputIsLate) {
   wait_for_sample();
   EXPECT_EQ(session_.enter_order({}).error(), SubmitError::kBackPressure);
   EXPECT_TRUE(session_.cancel_order({order_id}));
+  receive_packet(soup::PacketType::kServerHeartbeat);
+  EXPECT_EQ(session_.enter_order({}).error(), SubmitError::kBackPressure);
   transport_.queued_size = 0;
-  wait_for_sample();
+  receive_packet(soup::PacketType::kServerHeartbeat);
   EXPECT_EQ(enter_order(), OrderId{to_underlying(order_id) + 1});
 }
 
