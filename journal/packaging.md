@@ -23,6 +23,7 @@ Checked again for 0.4.0, with the GCC build, in a new minimal Debian 12 root:
 | `find_package`, FetchContent from a git URL, pip from a git URL, and a wheel | Each example had its order accepted |
 | `apt purge` | No file remained |
 | `scripts/demo` in a clone | Installed its packages and configured; the build was stopped, because it had no compiler cache |
+| The same on the development host, in a clone on two CPUs | Both faults fired; 35,258 acks, no violation |
 
 That found two faults. Neither the build's packages nor the .deb brought `python3`, which the demo and the examples run. And QuickFIX's licence was
 installed directly in `/usr/share/doc`, because its rule preceded `GNUInstallDirs`.
