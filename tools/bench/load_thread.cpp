@@ -106,8 +106,11 @@ void LoadThread::queue_flush(std::uint32_t session_index) {
 
 // A send to a socket takes microseconds, and a thread has dozens of sessions. After a few, the loop
 // reads the reports and adds the requests that are due, so that neither waits for a whole pass.
+// With thousands of sessions, a read also has hundreds of heartbeats, which must not starve the
+// sends.
 void LoadThread::flush_sessions() {
-  for (std::size_t count = context_.sockets.uses_rings() ? flush_queue_.size() : kMaxSendCount;
+  const std::size_t max_socket_count = std::max(kMaxSendCount, sessions_.size() / 32);
+  for (std::size_t count = context_.sockets.uses_rings() ? flush_queue_.size() : max_socket_count;
        count > 0 && !flush_queue_.empty() && flush_queue_.front().time <= context_.now; --count) {
     const std::uint32_t session_index = flush_queue_.front().session_index;
     flush_queue_.pop_front();
