@@ -25,3 +25,6 @@ Backfill fetched events of 64 bytes, which the peer decoded and the receiver enc
 that read its log. Closed files are equal on all replicas, so they are now copied as they are, and verified before the rename. The
 log's reads have their own thread. The copy slows down while the replica's log is behind, but does not stop: installing a checkpoint can
 wait for the journal. Fetching events remains for the live file, and for files that no peer has whole.
+
+A copy was synced once, at its end. In `sequencer-crash-late`, one such file took 4 s, and the replica was healthy after 12 s. With a sync for each 8 MiB, each of the five
+files took 1 s, and it was healthy after 9 s (one run each, `pinned`, steal 0.3% and 0.7%). The transfer, at up to 330 MB/s, and the verification of a file still do not overlap.

@@ -45,6 +45,9 @@ The target is the worst of five runs, which no row has had.
 - **`sequencer-crash-late`.** The journal's backfill took 8.5 s: 3.5 s of fetched events, and then closed files at about 130 MB/s.
 - **40,000 sessions.** The generator's five threads are the limit: it sent up to 100 ms late even at 100,000 orders/s. It also ran a session's timers, and so its
   reconnect, only once in a pass over 8,000. At that rate the outage was 2,036 ms before that was fixed (steal 0.3%), and 424 ms afterwards (0.0%). No other session timed out.
+  Later, the generator sent only six times between two reads, and so 600 ms late at that rate even without a fault, and 1.8 s late at 300,000 orders/s. The outages were then 781 ms, and 2,680 and, with ten
+  threads, 4,226 ms (steal 0.5 to 0.7%). By the gateways' logs, the last moved session was accepted 173, 218 and 287 ms after the fault began. The limit now grows with the sessions: with 8,000 on four loaded CPUs,
+  the send delay's p99 fell from 1,271 and 675 ms to 180 and 213. With ten threads on the load's and the background CPUs, the first logins did not complete in 60 s; that was not diagnosed.
 
 ## Thirty minutes at 300,000 orders/s
 

@@ -27,6 +27,19 @@ model engine still does everything at once, and half of the seeds have pages of 
   login refuses a waiting one. No gateway therefore sees a restatement that breaks off.
 - Answers pair with requests by their order, so a paged mass cancel is answered twice.
 
+## Smaller windows
+
+Only the gateways of the large accounts delay bystanders; the others' longest round trips stay at 4 to 15 ms. These runs of `huge-books` in `pinned` alternated, with 0.4 to 1.2% steal.
+
+| Unconfirmed messages | Longest round trip, ms | Worst p99 of the events' seconds, ms |
+|---|---|---|
+| 1,536, kept | 29, 50 | 7, 10 |
+| 768 | 35, 29 | 6, 9 |
+| 256 | 11, 35 | 2, 2 |
+
+The smallest window lowers the p99, but not the maximum. It needs a confirmation for each 128 responses from every gateway, which adds log entries to the order path, and a round trip of 2 ms
+would limit a login to the minimum rate. The remaining delay was at the gateway that had both the move and the kill. Probably the minimum rate, which ignores the window, exceeds what it can read; that was not tested.
+
 ## What still takes one step
 
 A mass cancel with a filter, a band or a halt that cancels, and any book during an auction's cross. So does the rest of a job when such a

@@ -41,4 +41,10 @@ CPUs of a loaded host, with three logins and exports each.
 | Deque | 1,280, 1,173, 1,094 | 816, 1,190, 1,318 | 6,051 |
 
 The login's goal of 1,000 is met. The export of one account remains three to seven times slower for each row than that of all. It reads a whole block for each 23 rows, and
-asks for no answer in advance.
+asked for no answer in advance.
+
+## Several ranges at once
+
+The command now requests four bounded ranges of an account ahead, which double while their pages are small. With 5.3 million rows on 32 cores, alternately, the account's export had
+997 and 1,021 thousand rows a second before, and 1,093 and 1,408 afterwards; that of all had 4,184 to 4,685. So it is still three to four times slower for each row. On four loaded CPUs, a profile
+gave a third of the time to the replica's one read thread, and the rest to sending, formatting and copying.

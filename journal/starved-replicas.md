@@ -20,6 +20,7 @@ A sleeping replica's waits would count, so it asks for a poll each millisecond, 
 ## Thresholds
 
 - **35%, as the median of nine periods of 100 ms.** `cpu-contention` takes 10% in slices of up to 20 ms, and must cause no election. Detection takes 0.5 s.
+  In `fleet`, whose leaders share their CPUs, that fault did raise one to 35% and caused a handover, with a longest round trip of 790 ms. So below 50%, the share must last 2 s.
 - **One backup with at most half of that.** The first version required both, so that the group would not exchange a slow leader for a slow responder. On separate machines, a sequencer
   with 55% steal then led for 24 s beside backups with 1% and 45%. Now the good replica leads, and also responds once both others have been starved for a second. Without that
   second, starvation that followed the responder caused 4 elections and 24 responder changes in the simulator.
@@ -38,6 +39,8 @@ A sleeping replica's waits would count, so it asks for a poll each millisecond, 
 | `engine-slow` | `pinned` | 1.9%, 1.2% | 0, 0 | 176, **39** | 25 to 99, **1** |
 | `responder-slow` | `pinned` | 0.2%, 0.2% | 0, 0 | 62, 62 | Under 1 in both |
 | `sequencer-slow` | `fleet` | 0.0%, 0.0% | 0, 0 | 16, **85** | 4 to 5, 3 to 4 |
+
+A second `engine-slow` run in `fleet`, with the rule and 0.1% steal, refused 5,033 orders in the 0.6 s before its handover: a gateway refuses after 200 ms of backlog.
 
 The responder's stalls were long enough for the existing lag rule there; only the simulator shows the new one, with shorter slices.
 

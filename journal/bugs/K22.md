@@ -18,6 +18,8 @@ Test: `PublisherTest.NewLeaderDoesNotDelayTheStreamForASubscriberThatIsFarBehind
 for the 150,000 repeated ones. One run of `kestrel bench --rate 400000 --duration 15 --fault sequencer-crash`, confined
 to four CPUs of a busy host, had one view change and recovered in 20.5 ms.
 
+A leader or responder that lacks CPU time [now loses its role](../starved-replicas.md).
+
 The remainder has no expected-to-fail test of its own. A gateway whose stream is behind must refuse orders, so a test on
 a simulated clock could only require the opposite of a promise. What is left is whether a given host keeps up, and that
 depends on its other load. tests/cluster/test_peak_load.py runs the peak on request, and is expected to fail.

@@ -17,6 +17,10 @@ constexpr int kLagRoundTripCount = 2;
 constexpr Duration kBackupsStarvedTime = 1s;
 /// It then does so for at least this long.
 constexpr Duration kMinLeaderResponseTime = 5s;
+/// Below this share, a leader hands over only after that time. A shared CPU that loses 10% causes
+/// such shares briefly.
+constexpr int kSevereStallPercent = 50;
+constexpr Duration kModerateStarvationTime = 2s;
 /// How long a slow leader refuses proposals for a backup to get its whole log, plus a round trip.
 constexpr Duration kMaxYieldTime = 1s;
 /// After this time and two heartbeat intervals without two consecutive acks, the backups' timeouts
@@ -134,7 +138,13 @@ void Leader::check_own_speed() {
                        .can_backups_sync_a_view = can_backups_sync_a_view(),
                        .appended_bytes = log_.get_tail().offset,
                        .backup_link = is_measured ? link : LinkSample{}});
-  const std::optional<std::uint8_t> faster_peer_index = find_faster_peer();
+  std::optional<std::uint8_t> faster_peer_index = find_faster_peer();
+  if (!faster_peer_index) {
+    unstarved_time_ = now;
+  } else if (group_.stall_meter.get_share().median_percent < kSevereStallPercent &&
+             now - unstarved_time_ < kModerateStarvationTime) {
+    faster_peer_index.reset();
+  }
   const char* const slow_part = std::ranges::all_of(senders_, &BackupSender::are_acks_lost)
                                     ? "lossy link"
                                     : (faster_peer_index ? "CPU" : slowness_.find_slow_part(now));

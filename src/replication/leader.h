@@ -87,8 +87,9 @@ class Leader {
   ResponderSelector responder_selector_;
   std::optional<std::size_t> responding_backup_;
   bool has_standby_ = false;
-  Duration unstarved_backup_time_{};     // When a backup last had enough CPU time.
-  Duration backups_starved_end_time_{};  // Until then, this replica responds.
+  Duration unstarved_time_ = group_.active_time;  // When it last had no faster peer.
+  Duration unstarved_backup_time_{};              // When a backup last had enough CPU time.
+  Duration backups_starved_end_time_{};           // Until then, this replica responds.
   Duration last_commit_time_{};
   Duration backups_unfit_time_{};  // When the backups could last not continue without this replica.
   /// When either backup's ack last followed the previous one without a loss.

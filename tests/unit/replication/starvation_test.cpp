@@ -40,6 +40,22 @@ TEST_F(StarvationTest, StarvedLeaderHandsOverOnceAndDoesNotRespond) {
   EXPECT_TRUE(run_until([&] { return get_state(0) == "leader"; }, 10s));
 }
 
+TEST_F(StarvationTest, ModeratelyStarvedLeaderHandsOverOnlyIfThatLasts) {
+  const auto stall_leader_for = [this](Duration duration) {
+    for (auto count = duration / 10ms; count > 0; --count) {
+      hosts[0].is_paused = true;
+      run_for(4ms);
+      hosts[0].is_paused = false;
+      run_for(6ms);
+    }
+  };
+  stall_leader_for(1'500ms);
+  run_for(1s);
+  EXPECT_EQ(get_total("elections_won"), 1);
+  stall_leader_for(3s);
+  EXPECT_EQ(get_total("elections_won"), 2);
+}
+
 TEST_F(StarvationTest, StarvedResponderIsReplacedUntilItRecovers) {
   hosts[1].steal_share = 0.55;
   run_for(1s);
