@@ -11,8 +11,9 @@ Cause: A promotion uses the standby's own `cluster.toml` and `secrets.toml`, whi
 
 Fix: The standby reports its engine count and fingerprints of its secrets. No action is confirmed while it lacks an engine or the `password_key` in use. Any other
 difference in the secrets fails `standby status` and raises the alert. Requiring equality for actions was rejected, because nodes differ by one step throughout a
-rotation. A promotion refuses a config with too few engines.
+rotation. A promotion refuses a config with too few engines, and another cluster's `password_key`, with which no login had worked.
 
-Test: `test_outdated_secrets_at_the_standby_are_reported`, `test_engine_that_the_standby_config_lacks_is_reported`.
+Test: `test_outdated_secrets_at_the_standby_are_reported`, `test_engine_that_the_standby_config_lacks_is_reported`,
+`test_promotion_refuses_the_files_of_another_cluster`.
 
 Cost: An outdated `admin_token` or other setting blocks neither actions nor the promotion.

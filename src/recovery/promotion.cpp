@@ -11,6 +11,7 @@
 #include "cluster/layout_changes.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
+#include "config/password_key_record.h"
 #include "config/whole_file.h"
 #include "recovery/audit_files.h"
 #include "recovery/generation_record.h"
@@ -45,8 +46,29 @@ Result<LogCursor> find_log_end(const fs::path& standby_directory) {
   return end;
 }
 
+/// Fails if the genesis or the secrets were replaced by files that do not belong to the copy.
+Result<> check_files_match_copy(const Deployment& standby, const Genesis& genesis) {
+  const auto log_end = find_log_end(standby.get_directory());
+  KESTREL_RETURN_IF_ERROR(log_end);
+  if (const std::uint64_t id = log_end->context.genesis_id; id != 0 && id != genesis.id) {
+    return make_error(
+        "{} belongs to another cluster or generation: its id is {:016x}, but the copied log has "
+        "{:016x}",
+        standby.genesis_path.string(), genesis.id, id);
+  }
+  return check_password_key(standby);
+}
+
 /// Fails if the copy may lack a confirmed action.
-Result<> check_copy_is_complete(const fs::path& standby_directory) {
+Result<> check_copy_is_complete(const fs::path& standby_directory, const Genesis& genesis,
+                                std::optional<unsigned> highest_generation) {
+  const auto promotion = read_promotion(standby_directory / kPromotionName);
+  KESTREL_RETURN_IF_ERROR(promotion);
+  // Otherwise the later generation is this copy's own promotion.
+  if (highest_generation > genesis.generation && promotion->value_or(Promotion{}).genesis_id == 0) {
+    return make_error("the copy is of generation {}, but generation {} has followed it",
+                      genesis.generation, *highest_generation);
+  }
   // It is read first, because the log of a running standby grows.
   const auto position = read_synced_position(standby_directory);
   KESTREL_RETURN_IF_ERROR(position);
@@ -168,19 +190,19 @@ Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Ge
   KESTREL_RETURN_IF_ERROR(replace_hosts(*layout, options.host_entries));
   KESTREL_RETURN_IF_ERROR(write_config(std::move(*layout)));
   KESTREL_RETURN_IF_ERROR(check_no_node_answers(standby));
-  KESTREL_RETURN_IF_ERROR(find_log_end(standby_directory));
-  const Result<> completeness = check_copy_is_complete(standby_directory);
+  KESTREL_RETURN_IF_ERROR(check_files_match_copy(standby, genesis));
+  const auto highest_generation = read_highest_generation(standby);
+  KESTREL_RETURN_IF_ERROR(highest_generation);
+  const Result<> completeness =
+      check_copy_is_complete(standby_directory, genesis, *highest_generation);
   if (!completeness && !accepts_data_loss) {
     return make_error(
-        "{} may lack confirmed actions, because {}; recover the old site or restore a backup, or "
-        "pass "
-        "--accept-data-loss",
+        "{} may lack confirmed actions, because {}; use a more recent copy or the old site, or "
+        "pass --accept-data-loss",
         standby_directory.string(), completeness.error().message);
   }
   KESTREL_RETURN_IF_ERROR(
       check_generation_is_known(standby, genesis.generation, options.min_generation));
-  const auto highest_generation = read_highest_generation(standby);
-  KESTREL_RETURN_IF_ERROR(highest_generation);
   if (options.min_generation == 0) {
     KESTREL_RETURN_IF_ERROR(check_is_first_promotion(standby_directory, *highest_generation));
   }

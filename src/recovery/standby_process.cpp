@@ -12,6 +12,7 @@
 #include "admin/audit/audit_mirror.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
+#include "config/password_key_record.h"
 #include "config/secrets.h"
 #include "config/whole_file.h"
 #include "core/sleep.h"
@@ -203,6 +204,7 @@ class StandbyProcess {
     // A promotion must start a generation above every one that the cluster has run.
     if (header->generation >= next_recorded_generation_) {
       KESTREL_RETURN_IF_ERROR(record_generation(deployment_, header->generation));
+      KESTREL_RETURN_IF_ERROR(record_password_key(deployment_));  // A replica accepts the secrets.
       next_recorded_generation_ = header->generation + 1;
     }
     if (header->kind == ReplyKind::kOtherGenesis) {

@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import threading
 import uuid
@@ -263,6 +264,32 @@ def test_promotion_refuses_a_standby_that_has_never_been_current(start_with_stan
     wait_until(lambda: standby.fetch_metric("standby_synced_sequence"), "a part of the log")
     cluster.run_command("down", "--force")
     expect_incomplete_copy(standby, "the standby has not finished its first copy")
+
+
+def test_promotion_refuses_the_copy_of_an_earlier_generation(start_with_standby):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    standby.start_process()
+    RiskDesk(cluster).run_command("account kill 1")
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    cluster.run_command("down", "--force")
+    expect_incomplete_copy(standby, "the copy is of generation 0, but generation 1 has followed it")
+
+
+def test_promotion_refuses_the_files_of_another_cluster(start_with_standby, init_exchange):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    standby.start_process()
+    standby.wait_until_current()
+    RiskDesk(cluster).run_command("account kill 1")
+    cluster.run_command("down", "--force")
+    other_cluster = init_exchange()
+    for name, expected_error in [("genesis.bin", "belongs to another cluster"),
+                                 ("secrets.toml", "is not the key of the stored passwords")]:
+        shutil.copy(other_cluster.directory / name, standby.directory)
+        assert expected_error in run_local_promotion(standby, expected_exit_code=1)
+        assert not (standby.directory / "promoted").exists()
+        standby.copy_cluster_files()
+    run_local_promotion(standby)
 
 
 @pytest.mark.parametrize("damage_file", [lambda path: corrupt_file(path, 5000), os.unlink],
