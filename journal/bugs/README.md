@@ -6,6 +6,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Open
 
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [fix-mixed-engine-sets](fix-mixed-engine-sets.md): a FIX account cannot trade while another account of its login awaits a dead engine
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections

@@ -10,10 +10,9 @@ rebuild kept the previous ClOrdID. It affected 5 of 3,037 orders in three runs.
 Cause: The client library repeats a pending Cancel in each new session and after a resume, but sends a label only once. The adapter repeated only
 the labels of unanswered orders and replaces.
 
-Fix: After each login, the adapter labels every pending cancel and reduction before the library repeats it.
-
-Remainder: A gateway keeps a label for 10 s, so it is still lost if the order's engine restates it later than that.
+Fix: The adapter labels each pending cancel and reduction directly before the library repeats it: at a resume, or at the order's restatement. Labels
+at the start of a new session were not enough, because a gateway keeps them for 10 s, and an engine can be down for longer.
 
 Test: `test_drop_copy_has_the_client_order_id_of_a_cancel_during_a_failover` fails without the fix.
 
-Cost: One indexed query for each account and login.
+Cost: One indexed query for each account and resume, and for each repeated Cancel.

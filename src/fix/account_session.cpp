@@ -26,7 +26,6 @@ AccountSession::AccountSession(SessionContext& context, std::uint8_t index, Acco
 void AccountSession::on_session_start() {
   recovery_executed_quantities_.clear();
   tracker_.start_recovery(client_.get_grant(index_).value());
-  label_pending_cancels();
 }
 
 void AccountSession::on_session_resume() {
@@ -36,13 +35,18 @@ void AccountSession::on_session_resume() {
       client_.label_request({false, index_, order_id, terms.client_order_id});
     }
   }
-  label_pending_cancels();
-}
-
-/// The library repeats each pending Cancel after a login, without its label.
-void AccountSession::label_pending_cancels() {
   for (const Order& order : store_.load_amended_orders()) {
     label_cancel(order, order.terms.order_id);
+  }
+}
+
+/// The library repeats a pending Cancel, without its label, directly after the order's restatement.
+void AccountSession::label_restated_order(OrderId order_id) {
+  const ClientOrder* const live_order = client_.get_orders(index_).find_order(order_id);
+  if (live_order != nullptr && live_order->cancel_quantity < live_order->open_quantity) {
+    if (const std::optional<Order> order = store_.find_open_order(order_id)) {
+      label_cancel(*order, order_id);
+    }
   }
 }
 
@@ -55,6 +59,7 @@ void AccountSession::observe_report(const ouch::AccountQueryResponse& report) {
 void AccountSession::observe_report(const ouch::Accepted& report) {
   if (report.is_restated) {
     tracker_.on_restated_order(report);
+    label_restated_order(report.order_id);
     changed_order_ids_.push_back(report.order_id);
     recovery_executed_quantities_[report.order_id] += report.executed_quantity;
   } else {

@@ -48,7 +48,7 @@ class AccountSession final : OrderTracker::Output {
 
  private:
   /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
-  void label_pending_cancels();
+  void label_restated_order(OrderId order_id);
   void label_cancel(const Order& order, OrderId order_id);
   /// Returns the library's order for `terms` of `order`, or nullptr.
   [[nodiscard]] const ClientOrder* find_live_order(const Order& order,
