@@ -59,20 +59,34 @@ bool supports_deferral(const BenchOptions& options) {
   return options.config_path.empty() && options.faults.empty() && !options.has_stress();
 }
 
-bool prefers_deferral(const BenchOptions& options, double request_count, RunTime end_time) {
+/// A trace's duration is unknown when the CPUs are placed, so it counts as 1 s.
+bool prefers_deferral(const BenchOptions& options, double request_count) {
+  const Duration duration = options.trace_directory.empty() ? options.workload.end_time : 1s;
   return options.check_time == CheckTime::kAfter ||
          (options.check_time == CheckTime::kAuto && supports_deferral(options) &&
-          request_count >= kMinDeferredRate * to_seconds(end_time));
+          request_count >= kMinDeferredRate * to_seconds(duration));
+}
+
+/// Returns 0 unless `path` is a regular file. A pipe can be read only once.
+double count_lines(const fs::path& path) {
+  double line_count = 0;
+  if (std::error_code error; fs::is_regular_file(path, error)) {
+    for (std::ifstream file{path};
+         file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');) {
+      ++line_count;
+    }
+  }
+  return line_count;
 }
 
 }  // namespace
 
 bool will_defer_check(const BenchOptions& options, const fs::path& directory) {
   const WorkloadConfig& workload = options.workload;
-  const double request_count = workload.rates.estimate_request_count(workload.end_time);
-  return options.trace_directory.empty() &&
-         prefers_deferral(options, request_count, workload.end_time) &&
-         check_capacity(directory, request_count);
+  const double request_count = options.trace_directory.empty()
+                                   ? workload.rates.estimate_request_count(workload.end_time)
+                                   : count_lines(options.trace_directory / "orders.csv");
+  return prefers_deferral(options, request_count) && check_capacity(directory, request_count);
 }
 
 Result<std::size_t> choose_deferred_bytes(const BenchOptions& options, const Deployment& deployment,
@@ -83,7 +97,7 @@ Result<std::size_t> choose_deferred_bytes(const BenchOptions& options, const Dep
         "--check after excludes --config, --fault, --noisy-client and --workload with stress "
         "accounts");
   }
-  if (!prefers_deferral(options, plan.request_count, plan.end_time) ||
+  if (!prefers_deferral(options, plan.request_count) ||
       (!is_required && !plan.threads.front().cpu)) {
     return 0;
   }

@@ -4,8 +4,7 @@
 
 namespace kestrel::bench {
 
-/// Predicts choose_deferred_bytes for the CPU placement of a new cluster in `directory`. Returns
-/// false for a trace, which has not been read yet.
+/// Predicts choose_deferred_bytes for the CPU placement of a new cluster in `directory`.
 [[nodiscard]] bool will_defer_check(const BenchOptions& options,
                                     const std::filesystem::path& directory);
 
