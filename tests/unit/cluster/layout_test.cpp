@@ -61,7 +61,7 @@ TEST(LayoutTest, HighRateTakesAGatewaysCpuForTheStandbysAndLeavesTheSequencersLe
   }
 }
 
-TEST(LayoutTest, DeferredCheckGivesItsCpusToTheStandbysOrTheLoadThreads) {
+TEST(LayoutTest, DeferredCheckGivesItsCpusToTheLoadThreads) {
   ClusterOptions options{.profile = "pinned", .expected_rate = 3e6, .has_deferred_check = true};
   const Deployment tcp_deployment = plan_for_cpus(options, 32).value();
   EXPECT_EQ(tcp_deployment.load_generator_cpus.size(), 8U);
@@ -70,13 +70,8 @@ TEST(LayoutTest, DeferredCheckGivesItsCpusToTheStandbysOrTheLoadThreads) {
   options.has_ring_clients = true;
   options.expected_rate = 6e6;
   const Deployment ring_deployment = plan_for_cpus(options, 32).value();
-  std::set<std::optional<int>> standby_cpus;
-  for (const NodeConfig& node : ring_deployment.nodes) {
-    if (node.id.role == Role::kEngine && node.id.replica_index == 2) {
-      standby_cpus.insert(node.cpu);
-    }
-  }
-  EXPECT_EQ(standby_cpus.size(), 4U);
+  EXPECT_EQ(ring_deployment.load_generator_cpus.size(), 6U);
+  EXPECT_EQ(ring_deployment.background_cpus.size(), 6U);
 }
 
 TEST(LayoutTest, DeferredCheckGivesItsCpusToTwoMoreEnginesOnRings) {
