@@ -136,12 +136,13 @@ The optimized build, with the feed and the record, on a host that withheld at mo
 | 6M orders/s; CPUs of standbys, load, background | Seconds | Accept p50, p99 | Round trip p99 | Send delay p99 | Feed delay p99 |
 |---|---|---|---|---|---|
 | 3, 5, 7 | 5 | 8.3, 66 | 20,070 | 19,866 | 29,491 |
-| **4, 5, 6** | 5 | 6.5, 56 | 800 | 736 | 845 |
+| 4, 5, 6 | 5 | 6.5, 56 | 800 | 736 | 845 |
 | 3, 6, 6 | 5 | 5.7, 98 | 461 | 346 | 8,397 |
-| 3, 6, 6; sustained | 60 | 6.5, 112 | 531 | 406 | 20,480 |
+| **3, 6, 6; sustained** | 60 | 6.5, 112 | 531 | 406 | 20,480 |
 
-A burst is 18M orders/s for 500 µs, which no part carries. Five load threads spread it out, so more of its wait is in the round trip and less in accept latency. The chosen layout is
-the only one whose feed keeps up.
+A burst is 18M orders/s for 500 µs, which no part carries. Five load threads spread it out, so more of its wait is in the round trip and less in accept latency. The first row, which was also the
+host's first run, shows that five have no reserve. So the default is the layout that was sustained, although its p99 misses 100 and its feed lags by 20 ms. The second
+row would meet both, but was not run for 60 s. To meet both with reserve, the host needs one more CPU.
 
 | 3M orders/s; two alternating runs of 6 s | % over 20 µs | Accept p99 | Feed delay p99 |
 |---|---|---|---|
@@ -171,6 +172,49 @@ a `send` is the receiver's side of the loopback. The load threads' queue was the
 | UDP, 3M/s | Reno; 8 load threads | 92, 288 | 640, 1,843 | 339 |
 
 The congestion control is the operator's choice, so it stays. Over UDP a faster client only moves the wait to the gateways.
+
+Three alternating rounds of 2 s followed, at a later commit. A star marks a run in which the host withheld 0.6 to 3.6 CPUs; the one with 3.6 refused 1,475 orders. "Early writes" lets two sessions
+whose output has waited 500 µs, or 250 at 1M/s, exceed the limit of one write for each poll, instead of 64 after 2 ms.
+
+| Nodes, rate | Gateways, engines, load threads | Accept p50 | Accept p99 | Round trip p99 |
+|---|---|---|---|---|
+| Rings, 3M/s | **11, 3, 8** | 26, 22, 23 | 173, 74, 89 | 1,062, 832, 909 |
+| | 10, 4, 7 | 24, 21, 24 | 93, 81, 88 | 1,024, 922, 1,024 |
+| UDP, 3M/s | **11, 3, 8** | 133\*, 95, 115 | 819\*, 272, 285 | 2,867\*, 1,664, 1,741 |
+| | The same; early writes | 104, 86, 214\* | 291, 272, 94,208\* | 1,587, 1,536, 116,326\* |
+| | 13, 3, 6; early writes | 88, 76, 94 | 230, 203, 288 | 1,690, 1,741, 1,613 |
+| | 11, 4, 6; early writes | 106, 86, 147\* | 259, 237, 8,397\* | 1,626, 1,664, 19,251\* |
+| UDP, 1M/s | **11, 3, 8** | 62, 57, 88\* | 173, 162, 1,075\* | 960, 934, 2,304\* |
+| | The same; early writes | 62, 62, 58 | 189, 189, 192 | 922, 960, 934 |
+| `fleet`, 3M/s | **24, 8, 5** | 352, 288, 336 | 1,843, 1,114, 1,715 | 3,430, 3,533, 4,557 |
+
+**No socket target is met.** The round trip with rings is at its target of 900, from 1,229. I expected the 2 ms limit to set the tail over UDP, but early writes gained under a tenth
+at 3M/s and nothing at 1M/s, so they were not kept. A CPU that moves from the clients to the gateways lowers accept latency and raises the send delay.
+
+What stands in the way is the cost of a loopback send, about 5 µs for UDP and 8.5 for TCP. By estimate, an order without batching costs 22 µs in its gateway, 15 in the engine and 12 in
+the client. A round trip of 180 µs leaves 160 sessions no time to batch, so 1M orders/s would need about 49 CPUs.
+
+### Fresh traces, and the central check
+
+`benchmarks/make_trace.py` wrote a new trace of 12M rows, or 4 s at 3M/s, for each run. Its instruments go to the engines in turn, and its logins to the gateways by count. The cluster
+had rings, 8 gateways and 6 engines.
+
+| Instruments | Accept p50 | Accept p99 | % over 20 µs | Round trip p99 |
+|---|---|---|---|---|
+| 600 | 3.1, 2.8, 2.9 | 24, 15, 23 | 1.25, 0.70, 1.23 | 149, 298, 189 |
+| 12,000 | 3.7, 3.3, 3.4 | 28, 24, 23 | 1.75, 1.20, 1.21 | 323, 333, 266 |
+
+The central check ran as in [its comparison](../benchmarks/central_check/README.md), over TCP and UDP with 10 gateways, in three alternating runs of 2 s. The highest rates and Redis's script were not measured again.
+
+| Orders/s | Check | Accept p50 | Accept p99 | Round trip p99 |
+|---|---|---|---|---|
+| 300,000 | In the gateway | 33, 32, 31 | 107, 102, 106 | 422, 403, 394 |
+| | C++ service | 72, 86, 100 | 190, 221, 224 | 467, 474, 550 |
+| | Redis command | 115, 136, 139 | 291, 346, 378 | 608, 550, 698 |
+| 3M | In the gateway | 99, 90, 122 | 256, 275, 298 | 1,715, 1,843, 2,022 |
+| | C++ service | 176, 171, 195 | 531, 493, 538 | 1,664, 1,600, 1,792 |
+
+The local check halves accept latency. At 3M/s the service's round trip is no worse, probably because its held orders leave in fewer datagrams, which leaves the gateway more time for writes.
 
 ## `fsync` mode
 
