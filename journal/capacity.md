@@ -110,8 +110,8 @@ send for two orders. A round trip of 180 leaves 160 sessions no time to batch, s
 
 The 60 s run at 6M orders/s without the feed was repeated with the threads' times sampled. It was no hang of the cluster. The checker had 1.3 CPUs of the 2.8 that it needs in the first 20 s, and its
 log feeder 0.3 of 0.7. Once the checker's backlog was full, the load threads waited for it, so the load took about 120 s. The feeder stayed at 0.25 to 0.46 CPUs, since it pauses while its queues are full,
-and the checker's memory grew to 38 GB of orders that awaited their records. From second 130 the checker's threads had ended, and the run was stopped at second 170, in the step in which one thread
-reads and checks the rest of the logs. So the single feeder was not the limit during the load, and a thread for each log would not have helped: the CPUs were full.
+and the checker's memory grew to 38 GB of orders that awaited their records. From second 130 the checker's threads had ended, and the run was stopped at second 170. In the next step one thread
+reads and checks the rest of the logs; its progress was not sampled. So the single feeder was not the limit during the load, and a thread for each log would not have helped: the CPUs were full.
 
 ### Options
 
@@ -143,6 +143,9 @@ The optimized build, with the feed and the record, on a host that withheld at mo
 A burst is 18M orders/s for 500 µs, which no part carries. Five load threads spread it out, so more of its wait is in the round trip and less in accept latency. The first row, which was also the
 host's first run, shows that five have no reserve. So the default is the layout that was sustained, although its p99 misses 100 and its feed lags by 20 ms. The second
 row would meet both, but was not run for 60 s. To meet both with reserve, the host needs one more CPU.
+
+In the 60 s run, the six background CPUs had 1,000 ns for each order, and ran for about 880. The feed took 320, the engines' logs 160, the journals and the sequencers' logs 150, the account
+services 80, the bench's subscriber and sampler 60, and the UDP send threads 55. The three standby CPUs were full: 370 for the standbys and 130 for the sequencer's backups.
 
 | 3M orders/s; two alternating runs of 6 s | % over 20 µs | Accept p99 | Feed delay p99 |
 |---|---|---|---|
