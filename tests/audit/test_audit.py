@@ -224,6 +224,12 @@ def change_grants(events, compute_text):
             event["text"] = compute_text(event["text"])
 
 
+def scale_prior_epoch(text):
+    fields = text.split(",")
+    fields[2] += "0"
+    return ",".join(fields)
+
+
 def reject_early_orders(events):
     """Give each first order `unavailable` at once, and space the logins so that none overlap."""
     for view in list_views(events):
@@ -347,7 +353,7 @@ MUTATIONS = {
     "reconnect_spares_other_clients":
         lambda events: change_numberings(events, lambda old: {"is_reconnect": True}),
     "prior_epoch_shows_other_clients":
-        lambda events: change_grants(events, lambda text: text + "0"),
+        lambda events: change_grants(events, scale_prior_epoch),
     "login_is_refused_only_with_cause": lambda events: change_grants(events, lambda text: "H"),
     "early_order_is_unavailable_only_after_conflict": reject_early_orders,
     "repeated_action_has_same_outcome": apply_repeated_actions,

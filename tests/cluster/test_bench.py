@@ -210,10 +210,15 @@ def test_replica_keeps_its_log_for_each_of_two_checkers_with_equal_filters(start
         return replica.send_request("POST", "/internal/v1/engine-log", query)[0]
 
     first_segment_path = min(replica.data_directory.glob("*.entries"))
-    assert fetch_page_status(client_id=1, first_index=1) == 200
-    assert fetch_page_status(client_id=2, first_index=1 << 40) == 200
-    session.generate_trade_reports(40_000)
-    wait_until(lambda: not first_segment_path.exists(), "the trim of the log")
+
+    def trade_until_trimmed():
+        """One round writes less than a segment, so a query finds each segment before its trim."""
+        assert fetch_page_status(client_id=1, first_index=1) == 200
+        assert fetch_page_status(client_id=2, first_index=1 << 40) == 200
+        session.generate_trade_reports(1_000)
+        return not first_segment_path.exists()
+
+    wait_until(trade_until_trimmed, "the trim of the log")
     assert fetch_page_status(client_id=1, first_index=1) == 200
 
 

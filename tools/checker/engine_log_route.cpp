@@ -104,6 +104,7 @@ class PageServer {
     Client& client = clients_[query.client_id];
     client.first_index = query.first_index;
     client.deadline = read_clocks().monotonic + kClientTimeout;
+    update_retention();
     if (!thread_.joinable()) {
       thread_ = std::jthread{std::bind_front(&PageServer::run_thread, this)};
     }
@@ -128,18 +129,22 @@ class PageServer {
     std::optional<CommittedLogReader> reader;
   };
 
+  void update_retention() {
+    if (clients_.empty()) {
+      disk_.release_segments();
+    } else {
+      disk_.retain_segments(std::ranges::min(clients_ | std::views::values |
+                                             std::views::transform(&Client::first_index)));
+    }
+  }
+
   void run_thread(const std::stop_token& stop_token) {
     std::condition_variable_any condition;
     std::unique_lock lock{mutex_};
     while (!stop_token.stop_requested()) {
       const MonotonicTime now = read_clocks().monotonic;
       std::erase_if(clients_, [now](const auto& entry) { return entry.second.deadline < now; });
-      if (clients_.empty()) {
-        disk_.release_segments();
-      } else {
-        disk_.retain_segments(std::ranges::min(clients_ | std::views::values |
-                                               std::views::transform(&Client::first_index)));
-      }
+      update_retention();
       condition.wait_for(lock, stop_token, kRetentionInterval, [] { return false; });
     }
   }
