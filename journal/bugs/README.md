@@ -61,6 +61,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [audit-record-not-copied](audit-record-not-copied.md): a promotion lost the audit records of confirmed actions
+- [backfill-omits-day-starts](backfill-omits-day-starts.md): after a promotion, the export of an earlier day got `not_retained`
 - [backlogs-1](backlogs-1.md): an inexact SendingTime got a new day's first FIX orders rejected
 - [backlogs-3](backlogs-3.md): a FIX order got `unavailable` while repeated reports were read slowly
 - [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day

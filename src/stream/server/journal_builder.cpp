@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "stream/trading_day.h"
+
 namespace kestrel {
 namespace {
 
@@ -176,6 +178,11 @@ void JournalBuilder::fetch_events(MonotonicTime now) {
         const auto copy = std::make_shared<std::vector<StreamEvent>>(events.begin(), events.end());
         append_events(*copy, copy);
         catalog_.remove_lost_range({events.front().sequence - 1, events.back().sequence});
+        for (const StreamEvent& event : events) {
+          if (is_day_start(event)) {
+            catalog_.add_day_start(event.sequence);
+          }
+        }
         fetched_count_.add(events.size());
         stall_timer_.reset();
       }

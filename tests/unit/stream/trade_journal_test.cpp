@@ -716,6 +716,19 @@ TEST_F(TradeJournalTest, ScrubRecordsTheDayStartsOfCopiedFiles) {
   EXPECT_EQ(catalog.get_last_day_start(), Sequence{2001});
 }
 
+TEST_F(TradeJournalTest, BackfillOfSingleEventsRecordsTheDayStarts) {
+  start_nodes();
+  commit_days(3);
+  erase_server(kReplicaIndex);
+  drop_packets(kJournalCopyReplyKind, kReplicaNode);
+  install_leader_checkpoint();
+  ASSERT_TRUE(run_until_synced());
+  servers_[kReplicaIndex].reset();
+  const JournalCatalog catalog{make_context(kReplicaNode), get_disk(), get_last_sequence() + 1};
+  EXPECT_EQ(catalog.find_next_day_start(Sequence{1}), Sequence{1001});
+  EXPECT_EQ(catalog.get_last_day_start(), Sequence{2001});
+}
+
 TEST_F(TradeJournalTest, BackwardLookupsStartAtAnySequence) {
   start_nodes();
   for (const std::size_t other_count : {3, 2000, 1, 700, 40}) {
