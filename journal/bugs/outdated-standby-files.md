@@ -1,6 +1,6 @@
 # outdated-standby-files: a standby with outdated secrets or engines counted as current
 
-Status: fixed
+Status: partly fixed
 
 Found by: a model tester, who rotated secrets and added an engine without copying the files to the standby.
 
@@ -16,4 +16,5 @@ rotation. A promotion refuses a config with too few engines, and another cluster
 Test: `test_outdated_secrets_at_the_standby_are_reported`, `test_engine_that_the_standby_config_lacks_is_reported`,
 `test_promotion_refuses_the_files_of_another_cluster`.
 
-Cost: An outdated `admin_token` or other setting blocks neither actions nor the promotion.
+Remaining: An outdated `admin_token` or other setting blocks neither actions nor the promotion, which brings a retired token back without a warning.
+`test_promotion_mentions_an_admin_token_that_was_not_copied` is an expected failure.

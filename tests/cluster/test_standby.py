@@ -368,6 +368,21 @@ def test_outdated_secrets_at_the_standby_are_reported(start_with_standby, promot
     assert open_session(promoted_cluster).query_balance().balance == BALANCE
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/outdated-standby-files.md")
+def test_promotion_mentions_an_admin_token_that_was_not_copied(start_with_standby):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    standby.start_process()
+    for step in "add", "activate", "retire":
+        cluster.run_command("rotate-secret", "admin_token", step)
+        restart_cluster(cluster)
+    RiskDesk(cluster).run_command("account kill 1")
+    standby.wait_until_current()
+    cluster.run_command("down", "--force")
+    if "secrets.toml" not in run_local_promotion(standby):
+        pytest.fail("the promotion restored the retired admin_token without a warning")
+
+
 def test_engine_that_the_standby_config_lacks_is_reported(start_with_standby, promote_standby):
     cluster, standby = start_with_standby("standby.timeout=1s")
     desk = RiskDesk(cluster)
