@@ -32,9 +32,8 @@ struct ShardState {
   Sequence auction_end_sequence{};  // A sell that was sent before it may have ended in an auction.
   Sequence firm_kill_end_sequence{};  // A firm's kill may have canceled an order sent before it.
   bool has_had_call = false;
-  /// The history starts after generation 0's genesis, so `engine_sets` lacks the sets at its start.
-  bool has_unknown_engine_sets = false;
-  /// Of each account that has an engine set: the set of the epochs above each key.
+  /// Of each account that has an engine set: the set of the epochs above each key. It lacks the
+  /// sets at the history's start, unless `result.starts_at_genesis`.
   std::map<AccountId, std::map<Epoch, EngineMask>> engine_sets;
   TradingData trading;
   BandHistory bands;

@@ -27,6 +27,9 @@ Result<> Checker::record_history(const std::filesystem::path& directory) {
   for (const AccountConfig& account : config_.accounts) {
     log_writer.write_record({RecordType::kAccount, 0, to_bytes(account)});
   }
+  for (const EngineSetChange& change : config_.engine_sets) {
+    log_writer.write_record({RecordType::kEngineSet, 0, to_bytes(change)});
+  }
   const ConfigRecord record{config_.start_sequence,
                             static_cast<std::uint16_t>(config_.shard_count),
                             static_cast<std::uint16_t>(config_.engine_count),

@@ -36,6 +36,11 @@ CheckerConfig make_checker_config(const Genesis& genesis, std::size_t engine_cou
          .balance = account.balance,
          .filled = account.filled});
   }
+  for (const GenesisEvent& event : genesis.reference_events) {
+    if (event.type == to_underlying(EventType::kEngineSetChanged)) {
+      config.engine_sets.push_back(load_value<EngineSetChange>(event.body));
+    }
+  }
   return config;
 }
 

@@ -25,6 +25,8 @@ struct CheckerConfig {
   std::size_t engine_count = 0;
   /// An account that is not listed belongs to shard `id % shard_count`.
   std::vector<AccountConfig> accounts;
+  /// At genesis. An account that is not listed has all engines.
+  std::vector<EngineSetChange> engine_sets;
   /// The first stream event to be fed is `start_sequence` + 1.
   Sequence start_sequence{};
   /// If false, each account's first balance answer replaces its genesis amounts, so clients should

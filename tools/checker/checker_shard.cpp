@@ -35,7 +35,6 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
           ShardState{.engine_count = config.engine_count,
                      .has_other_clients = config.has_other_clients,
                      .stream_sequence = config.start_sequence,
-                     .has_unknown_engine_sets = config.start_sequence != Sequence{},
                      .result = {.is_stream_checked = config.has_stream,
                                 .are_engine_logs_checked = config.has_engine_logs,
                                 .starts_at_genesis = config.starts_at_genesis},
@@ -48,6 +47,11 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
   for (const AccountConfig& account : config.accounts) {
     if (account.shard_index == shard_index) {
       accounts_->get_account(account);
+    }
+  }
+  if (config.starts_at_genesis) {
+    for (const EngineSetChange& change : config.engine_sets) {
+      accounts_->add_engine_set(change);
     }
   }
 }

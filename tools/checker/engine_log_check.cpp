@@ -131,7 +131,7 @@ bool EngineLogCheck::is_unfenced(const AccountState& account, std::size_t index)
       return (std::prev(later_set)->second & make_engine_mask(static_cast<EngineId>(index))) != 0;
     }
   }
-  return !account.shard.has_unknown_engine_sets;
+  return account.shard.result.starts_at_genesis;
 }
 
 void EngineLogCheck::report_unlogged_order(const AccountState& account, const Order& order) const {

@@ -26,6 +26,7 @@ enum class RecordType : std::uint16_t {
   kSourceError,
   kBatchPublished,
   kStreamSkip,
+  kEngineSet,
   // In a client file.
   kSessionStart = 32,
   kSessionEnd,

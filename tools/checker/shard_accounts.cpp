@@ -66,6 +66,10 @@ void ShardAccounts::end_session(SessionId session_id) {
   }
 }
 
+void ShardAccounts::add_engine_set(const EngineSetChange& change) {
+  state_.engine_sets[change.account_id][change.void_epoch] = change.engines;
+}
+
 void ShardAccounts::apply_messages(std::span<const ClientMessage> messages) {
   const auto read_hint = [&](std::size_t index) {
     const ClientMessage& message = messages[index];
@@ -186,8 +190,7 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
   } else if (event.type == EventType::kInstrumentChanged) {
     state_.bands.add_band(event.sequence, event.get_body<Instrument>());
   } else if (event.type == EventType::kEngineSetChanged) {
-    const auto change = event.get_body<EngineSetChange>();
-    state_.engine_sets[change.account_id][change.void_epoch] = change.engines;
+    add_engine_set(event.get_body<EngineSetChange>());
   } else if (event.type == EventType::kFirmChanged) {
     apply_firm_change(event);
   } else if (event.type == EventType::kTradingAction) {

@@ -23,6 +23,7 @@ class ShardAccounts {
                                         std::span<const AccountId> account_ids);
   void end_session(SessionId session_id);
 
+  void add_engine_set(const EngineSetChange& change);
   void apply_messages(std::span<const ClientMessage> messages);
   void apply_log_batch(const LogBatch& batch);
 

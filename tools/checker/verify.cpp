@@ -40,6 +40,11 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
     }
     highest_shard_index = std::max(highest_shard_index, account.shard_index);
   }
+  std::vector<EngineSetChange> engine_sets;
+  for (; record && is_record<EngineSetChange>(*record, RecordType::kEngineSet);
+       record = reader.read_record()) {
+    engine_sets.push_back(load_value<EngineSetChange>(record->payload));
+  }
   KESTREL_RETURN_IF_ERROR(record);
   if (!is_record<ConfigRecord>(*record, RecordType::kConfig)) {
     return make_record_error(reader, *record);
@@ -52,6 +57,7 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
   return CheckerConfig{.shard_count = fields.shard_count,
                        .engine_count = fields.engine_count,
                        .accounts = std::move(accounts),
+                       .engine_sets = std::move(engine_sets),
                        .start_sequence = fields.start_sequence,
                        .starts_at_genesis = fields.starts_at_genesis != 0,
                        .has_stream = fields.has_stream != 0,

@@ -42,7 +42,10 @@ class Node:
         self._cluster = cluster
 
     def send_request(self, method, path, body=None, token=None):
-        """Return the HTTP status and body text. `token` defaults to the one that `path` needs."""
+        """Return the HTTP status and the body, which is text unless its type is binary.
+
+        `token` defaults to the one that `path` needs.
+        """
         token = token or (self._cluster.node_token if path.startswith("/internal/")
                           else self._cluster.admin_token)
         headers = {"Authorization": f"Bearer {token}"}
@@ -50,7 +53,8 @@ class Node:
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
-            return response.status, response.read().decode(errors="replace")
+            is_binary = response.getheader("Content-Type") == "application/octet-stream"
+            return response.status, response.read() if is_binary else response.read().decode()
         finally:
             connection.close()
 

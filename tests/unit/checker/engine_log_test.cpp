@@ -1,3 +1,4 @@
+#include "checker/verify.h"
 #include "scenario.h"
 #include "wire/sequencer_messages.h"
 
@@ -30,6 +31,51 @@ TEST_P(Scenario, SpendingWithoutEveryFenceIsCaught) {
   accept_order(1, {});
   expect_findings(
       {{Promise::kSingleOwner, "epoch 2 has spent, but engine 1 is fenced only at epoch 1"}});
+}
+
+TEST_P(Scenario, MissingFirstFenceIsCaughtInALaterGeneration) {
+  config_.start_sequence = Sequence{get_generation_base(1)};
+  config_.engine_sets = {{.account_id = kCounterparty, .engines = 0b01}};
+  reset_checker();
+  fenced_engine_count_ = 1;
+  log_in();
+  accept_order(1, {});
+  expect_findings({{Promise::kSingleOwner, "engine 1 is fenced only at epoch 0"}});
+}
+
+TEST_P(Scenario, EngineOutsideTheSetAtGenesisNeedsNoFence) {
+  config_.start_sequence = Sequence{get_generation_base(1)};
+  config_.engine_sets = {{.account_id = kAccount, .engines = 0b01}};
+  reset_checker();
+  ASSERT_TRUE(checker_->record_history(directory_));
+  fenced_engine_count_ = 1;
+  log_in();
+  accept_order(1, {});
+  const CheckResult result = expect_findings({});
+  EXPECT_EQ(verify_history(directory_).value(), result);
+}
+
+TEST_P(Scenario, MissingFenceAtAnAddedEngineIsCaught) {
+  publish_event(make_event(EventType::kEngineSetChanged, kNoAccount,
+                           EngineSetChange{.account_id = kAccount, .engines = 0b01}));
+  fenced_engine_count_ = 1;
+  log_in();
+  publish_event(make_event(EventType::kEngineSetChanged, kNoAccount,
+                           EngineSetChange{.account_id = kAccount, .void_epoch = epoch_}));
+  log_in();
+  accept_order(1, {});
+  expect_findings({{Promise::kSingleOwner, "engine 1 is fenced only at epoch 0"}});
+}
+
+TEST_P(Scenario, EarlierOwnerAtARemovedEngineIsCaught) {
+  log_in();
+  publish_event(
+      make_event(EventType::kEngineSetChanged, kNoAccount,
+                 EngineSetChange{.account_id = kAccount, .engines = 0b01, .void_epoch = epoch_}));
+  fenced_engine_count_ = 1;
+  log_in();
+  accept_order(1, {});
+  expect_findings({{Promise::kSingleOwner, "engine 1 is fenced only at epoch 1"}});
 }
 
 TEST_P(Scenario, OldEpochThatSpendsAfterTheNewOneIsCaught) {
