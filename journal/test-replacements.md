@@ -343,3 +343,61 @@ The same tester changed two tests after the [run on two cores](release-check.md#
 |---|---|
 | `test_backup_of_a_stopped_cluster_fails_on_a_corrupt_journal` trades until the logs are trimmed | The trim is its set-up. It still requires the backup's exact sequence, and the same failure |
 | `test_market_maker_program_cancels_its_quotes_at_an_interrupt` resets SIGINT's action in the program | The same assertions |
+
+## Changes since cced27b1
+
+A model reviewer that wrote none of the changes read the differences through 70d273af in `tests`, `tools/checker`, `tools/bench`, `tools/cluster`, `models` and
+`docs/guarantees.md`. No mutant, model case or required counter was deleted. It ran none of the simulator's mutants, and no model.
+
+### Weaker, and restored
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| The history checker knew no engine set after generation 0's genesis | A missing first fence of any account in a later generation (P2) | It reads the sets from each generation's genesis, and a history records them. Four unit tests cover the rule, which had none |
+| `Node.send_request` replaced invalid UTF-8 in every response (undeclared) | Corrupt text from any route | Only a response of a binary type is not decoded |
+| P2 no longer said that a new owner waits for every fence | | It does, for the engines of the account's set |
+| The limit on abandoned takeovers covered any delay | | It again needs a delayed login and a delayed close |
+
+### Weaker, and left so
+
+| Change | Why |
+|---|---|
+| In a history that starts after genesis, an engine whose log has no owner of an account needs no fence until the stream shows the set | No grant names its set, and the checker reads no snapshot. It affects only `bench --config` on a stream that is too long to replay |
+| In a gap, a Mass Cancel waits at an engine for a held order that it selects, so `SilentStreamRefusesOrdersButNotCancels` moved an order to the other engine | That keeps it at one log position. `DoesNotWaitOutAGapBehindAnOrderThatItSelects` bounds the former case by 60 ms. P5 said that all cancels pass, and now names the exception |
+| The limit on FIX resends covers more clock steps | They are those that `src/fix/README.md` lists |
+| The bench's 20 s for executions start after the checker has caught up | A lost execution still fails. `execution_delay_ms` shows a late one |
+| `log_duplicate_messages` spares the sequencer's segments | The smaller defect is no easier to catch, but no mutant now repeats a command at an engine |
+| Two more suppressions in `tsan.supp` | Each names one function of the standard library. The second can hide only a race in `std::ctype` |
+
+### As strict
+
+| Change | Judgment |
+|---|---|
+| The simulator's P2 exempts an engine outside the epoch's set | That engine must reject every earlier epoch whose set had it, and the model engine accepts no order outside the set. An account with all engines has the former rule |
+| The history checker's P2 does likewise, and accepts a late fence with a removal's epoch | That fence gives no owner, so an ack under it is a violation. An earlier owner at any engine is one too |
+| Two tests expect a Mass Cancel's `X` after its cancels; four expected failures became passing tests | The same or more assertions |
+| Restores run `market resume` | The assertions remain, and `test_restore_on_new_hosts_starts_halted` requires the halt. Four comparisons of the audit record skip the resume, which would add a row |
+| Engine sets, a standby, and FIX accounts and amendments change what the seeds draw | The same seeds and required counters, and more of the latter. No fault was removed, and `--fault random` draws from the same list |
+| FIX tests send Account; the connection limit's test; the grant's fourth field, also in the audit's defect | The same assertions for the new protocol |
+| The corrupt journal's test, the interrupt's test and the test of two checkers | Only their set-up changed |
+| `replication.pml` has `HAS_OLD_DISKS` | Its default keeps the former faults |
+
+### The benchmark
+
+The workload, its bursts, the warm-up and the start of accept latency did not change. The percentiles cover every accepted new order. One stamp changed:
+the last command of a poll gets its `CommitTime` after its apply, as the others did, and no longer at the flush. It still follows the commit and the accept.
+The difference was not measured.
+
+`--check after` gives the same messages and records to the same rules. It orders the logs and the requests by a sample of the commit positions every 20 ms.
+Gateways with temporary defects ran for 3 s on `small`, with equal seeds in both modes:
+
+| Defect | Orders/s | Findings with `during` | With `after` |
+|---|---|---|---|
+| None | 40,000 | 0, and no skipped check | 0, and no skipped check |
+| Each gateway omits the amount of one trade report | 40,000 | 11, of P3 | 19, of P3 |
+| Each gateway acks one order at a wrong price | 40,000 | 4, of P4 and the protocol | 4, likewise |
+| A gateway refuses without waiting for releases | 40,000; three runs at 100,000 | 0; 1, 6, 2 wrong refusals | 2; 5, 7, 3 |
+
+The layout with 8 gateways and 6 engines meets the definition of `pinned` from 29 CPUs on, by the placement's arithmetic. With 15 to 28, nodes of the order path
+share CPUs, and with fewer none is pinned. Only a bench with ring clients and a deferred check uses it. For 60 s at 3M orders/s, that needs 47 GB of free memory
+and 21 GB of disk. With less, the bench says so and runs 9 gateways and 4 engines beside the checker. Fault runs, `cluster init` and 6M orders/s have other layouts.

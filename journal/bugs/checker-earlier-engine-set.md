@@ -9,9 +9,9 @@ set lacks engine 1. The cluster was right.
 
 Cause: The checker learns a set from its change in the stream, and took every other account to have all engines.
 
-Fix: Unless the history starts at generation 0's genesis, a set is unknown until its first change. For such an epoch, the checker requires only that
-no engine's log shows an earlier owner.
+Fix: The checker reads the sets from the generation's genesis. If the stream is too long to replay from there, a set is unknown until its first change.
+For such an epoch, the checker requires only that no engine's log shows an earlier owner.
 
 Test: `test_bench_checks_accounts_whose_sets_precede_its_history` fails without the fix.
 
-Cost: In such a history, a missing fence goes unreported if that engine's log has no fence of the account at all. Every other history is checked as before.
+Cost: In a history that starts after genesis, a missing fence goes unreported if that engine's log has no fence of the account at all. Every other history is checked as before.
