@@ -22,7 +22,32 @@ Both failures were the tests' own.
 | `test_backup_of_a_stopped_cluster_fails_on_a_corrupt_journal` | It waited for a trim after a fixed load. Probably too few checkpoints had completed by its end, and only new entries start one | It trades until the trim |
 | `test_market_maker_program_cancels_its_quotes_at_an_interrupt` | A shell's background job ignores SIGINT, and the program inherited that. The test then waited for it without a timeout | It resets the action, and kills the program at its end |
 
+At d9040267, the unit stage passed again in 181 s, and so did the 558 cluster tests of the files that were new or changed, in 28 min.
+
 ThreadSanitizer's slow build found a timing dependence that two cores did not: [standby-day-starts](bugs/standby-day-starts.md).
+
+## The testers' scripts
+
+Model testers' reproductions of earlier bugs are kept outside the repository. All 261 ran at cced27b1, and again at 3da68f4c with the fix of
+standby-day-starts, several at once on two CPUs of a busy host. In the second run, 238 passed. None of the other 23 shows an unknown bug.
+
+| Cause | Scripts | Evidence |
+|---|---|---|
+| Documented: a FIX client must answer each TestRequest | `fix_day_roll_during_backlog`, `fix_logon_while_killed`, `fix_upgrade_while_killed`, `fix_duplicate_order_id` | Copies that answer pass |
+| Documented: TransactTime is required | `fix_resend_after_overnight_upgrade`, `fix_mass_event_stalls_sessions` | Copies that send it pass. The second had silences of 2.4 s, which is its limit, and 2.0 s |
+| Documented: a restored cluster starts halted | Both `fix_day_after_restore`, `restore_repeats_generation`, `k13_second_restore_repeats_numbers` | Copies that resume the market pass |
+| Documented: a login with several accounts sends Account | `fix_moved_first_account` | A copy that sends it passes |
+| Documented: `stale_order` shortly after the open | `fix_current_day_order_stale` | It requires the earlier rule |
+| The Python option `abandoned_login_timeout` is gone | `k26_abandoned_login_takes_account` | A copy without it passes |
+| The migration moves the script's own file to `format-1` | `full_disk_during_conversion` | A copy that finds it there passes |
+| Their set-ups ceased to apply before 0.4.0 | `checkpoint_sync_failure`, `move_both_account_services` | [Tests replace them](test-replacements.md) |
+| Inherent limits | `k11_approval_during_undetected_loss`, `k18_clock_step_freezes_timestamps` | [K11](bugs/K11.md), [K18](bugs/K18.md) |
+| The open bug [K21](bugs/K21.md), or the host's load | `k21_large_login_stalls_others` | It failed in both runs and passed alone, with round trips of 16 to 449 ms |
+| Time limits, with shared CPUs | `fix_resend_stall`, `fix_average_price_of_restated_order` | Each passed alone. The second had also passed in the first run |
+| They need an idle host, so they remain unchecked | `account_at_limit`, `reordered_responses` | The first had no refusal, but a p99 above 20 ms. The second's set-up had 72 ms or more |
+
+Two more failed only in the first run, and passed alone and in the second: `long_replay_login` exceeded its 10 s, and
+`full_disks_leave_journal_hole` got ENOSPC in its own set-up.
 
 ## The console under faults
 
