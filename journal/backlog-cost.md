@@ -74,3 +74,42 @@ Each row differs from the first above in one switch of 6838bc23. Equal runs diff
 Not built: accepting all orders of a backlog before matching any would move the stamp but no ack. A leader that answers after writing to its backups' rings
 would give twice the engines for the same CPUs, but needs a new failover protocol.
 
+## Result
+
+Commit 49144dea alternated with 1d88627 (0.3.1), each with its defaults for `kestrel bench --profile pinned --transport shm --client-transport shm --rate 3e6 --duration 60`.
+No run had a violation. All were sustained but the first of 1d88627, which refused 1,573,813 orders. 1d88627 has no feed and no order record, has a plain GCC build, and
+checks during the load. Times are µs.
+
+| | 1d88627: 9 gateways, 4 engines | 49144dea: 8 gateways, 6 engines |
+|---|---|---|
+| Steal, CPU seconds, with the start and the check | 5.6, 0.6, 0.3 | 3.0, 0.7, 0.5 |
+| Accept p50 | 5.5, 3.8, 3.5 | 3.0, 3.0, 2.4 |
+| **Accept p99** | 271,974, 55, 42 | **23.8, 23.2, 22.0** |
+| Accept p99.9 | 504,627, 16,589, 25,395 | 203, 90, 74 |
+| Over 20 µs, % | 13.3, 2.91, 2.52 | 1.26, 1.25, 1.14 |
+| Seconds of 60 with a p99 under 20 | 0, 0, 1 | 18, 4, 17 |
+| Scheduled time to accept, p99 | 271,974, 176, 162 | 122, 93, 66 |
+| Round trip p50 | 10.5, 7.1, 6.5 | 6.1, 5.8, 4.7 |
+| Round trip p99 | 291,635, 205, 189 | 147, 117, 84 |
+| Busy ns a request: gateway | 1,893, 1,570, 1,500 | 1,394, 1,303, 1,185 |
+| Responder | 809, 778, 724 | 754, 770, 608 |
+| Feed delay p99 | | 550, 499, 403 |
+| Feed messages that the bench's subscriber missed live | | 63,886, 45,947, 32,785 |
+
+**The goal is missed, by 2 to 4 µs.** The runs of 3 s above met it, on another host and without the checkpoints of a long run; which of those matters was not measured.
+The minimal path was not run on this host. Runs of 25 s with 7 background CPUs had missed no feed message. The subscriber now shares 4, which is the likely cause, and was not shown.
+
+## What stands in the way
+
+| Why orders took over 20 µs | % of all |
+|---|---|
+| A tick of the host | 0.17, 0.24, 0.21 |
+| Its backlog | 0.37, 0.45, 0.44 |
+| A stall of one node, and its backlog | 0.56, 0.40, 0.31 |
+| A burst, nearly all before the leader | 0.12, 0.08, 0.12 |
+| The allowance | 1 |
+
+- Ticks and lone stalls, with their backlogs, take 1.0 to 1.1%. In the traces, every spinning node was stopped for 20 to 60 µs during 1.3 to 1.8% of the time.
+- With six engines, a burst's slow orders wait 19 of their 30 µs at the gateways, and 7 at the responder. A gateway needs 450 to 500 ns a request in a backlog, and
+  its path was not redesigned. A ninth gateway would leave the background threads 3 CPUs, and they use 2.9.
+- The responder's apply has no hot spot: with Clang, no instruction has 2% of the samples. About 1,800 instructions a request remain, of which the book and the responses are 700.

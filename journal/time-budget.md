@@ -150,7 +150,9 @@ Commit 5b7903c alternated with 1d88627, in `pinned` on rings for 60 s. No run ha
 
 The long stalls are gone, and the share of slow orders is unchanged.
 
-## What stands in the way
+## What stood in the way
+
+[The cost in a backlog](backlog-cost.md) has the later figures, with six engines.
 
 - **The host's stalls alone reach the allowance of 1%.** Ticks and lone stalls, with the backlog of the latter, cost 1.0 or more in every run. Some
   of a responder's are its own long batches in a burst. The minimal path has fewer: it drains a backlog twice as fast, and leaves the host more idle cores.
