@@ -150,7 +150,7 @@ Commit 5b7903c alternated with 1d88627, in `pinned` on rings for 60 s. No run ha
 
 The long stalls are gone, and the share of slow orders is unchanged.
 
-## What stood in the way
+## What stands in the way
 
 [The cost in a backlog](backlog-cost.md) has the later figures, with six engines.
 
