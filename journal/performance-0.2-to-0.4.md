@@ -2,6 +2,57 @@
 
 [The manual](../docs/performance.md) has the current figures and the method. `pinned` had 9 gateways and 4 engines with shared-memory clients.
 
+## 0.4.0, while the checker ran beside the load
+
+Times are in µs. The first row alternated with 0.3.1, whose accept p50 was 4.8, 4.2 and 3.8, whose p99 was 181,862, 51 and 46, and whose round trip p99 was 185,139, 227 and 221.
+Its first run had a noisy host and refusals.
+
+### At 3M orders/s
+
+| Links; gateways, engines | Seconds | Accept p50 | Accept p99 | Round trip p99 | Feed delay p99 |
+|---|---|---|---|---|---|
+| **Shared memory; 9, 4 (`pinned`)** | 60 | 3.6, 3.6, 3.4 | 34, 38, 35 | 146, 154, 130 | |
+| The same, in another series | 60 | 3.6, 3.5 | 63, 30 | 227, 142 | 538, 499 |
+| The same | 25 | 3.6, 3.6, 3.5 | 40, 39, 33 | 152, 170, 146 | 538, 550, 442 |
+| Shared memory; 8, 5 | 25 | 3.6, 3.5, 3.4 | 71, 42, 31 | 230, 181, 157 | 800, 787, 659 |
+| The same, without the feed | 15 | 3.3 | 27 | 149 | |
+| TCP and UDP; 11, 3 (`pinned`) | 8 | 97 | 301 | 1,946 | 237 |
+| TCP and UDP; 24, 8 (`fleet`) | 5 to 8 | 378, 346, 307 | 2,790, 1,370, 1,229 | 6,246, 3,994, 4,045 | 6,963, 480, 646 |
+
+The feed's median delay in the second and third rows is 61 to 76, and the subscriber lost no message in any row. Its aim of 100 at p99 is not met: two
+standbys share a CPU. The feed costs 1.0 background CPUs and 0.6 at the standbys.
+
+### Other rates and links
+
+`pinned` without the feed, in runs of 2 to 12 s.
+
+| Links; orders/s | Accept p50 | Accept p99 | Round trip p99 |
+|---|---|---|---|
+| Shared memory, with 7 gateways and 6 load CPUs; 6M | 7.6 | 63 | 448 |
+| TCP and shared memory; 3M | 25, 25 | 106, 92 | 1,229, 1,229 |
+| TCP and UDP; 1M | 64, 53 | 168, 154 | 1,075, 973 |
+| Shared memory with `fsync`; 300,000 | 1,152 | 10,445 | |
+
+Offered 6M orders/s with the feed, the profile carried 4.6M, and one run of 60 s without it did not end in 90. With `fsync` it carried 2.4M of 3M.
+The Python client sends 22,000 to 25,000 orders/s.
+
+### What stands in the way of 20 µs
+
+At most 1% of the orders may be slower. [The journal](time-budget.md) has the whole budget.
+
+| % of orders over 20 µs, by cause | 9 gateways, 4 engines | 8 and 5 | The skeleton |
+|---|---|---|---|
+| The host's tick stops every vCPU for about 50 µs | 0.2 | 0.2 | 0.05 |
+| The orders that were due meanwhile arrive together | 0.6 to 0.9 | 0.5 to 0.7 | 0.3 to 0.4 |
+| One node stalls, nearly always because the host withholds its vCPU | 0.9 to 1.5 | 0.8 to 1.7 | 0.2 to 0.3 |
+| The workload's bursts, at 9M orders/s | 0.5 to 0.6 | 0.2 | 0 |
+
+The skeleton needs half the time for each order. Five engines drain a backlog
+sooner, but leave too little CPU time for the checker on a busy host.
+
+**The host decides the tail.** It withheld 0.01 to 0.21 CPUs in the runs of the first table. At 0.2 to 0.8, accept p99 was 90 to 1,200. At 1.2 to 2 it
+was 2 to 39 ms, and two of three runs refused orders.
+
 ## 0.4.0, while the responder published the feed
 
 Three alternating runs of 30 s in
