@@ -170,6 +170,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
 - [firm-kill-pending](firm-kill-pending.md): a firm shows as `killed` while an engine still has its orders
 - [first-election](first-election.md): A group that lost two disks could start again as a new one
+- [first-entry-blocks-election](first-entry-blocks-election.md): a new group elected forever after its first leader lost power
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
 - [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order

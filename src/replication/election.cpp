@@ -287,7 +287,7 @@ bool Election::should_start_election() {
     return voter_count == kReplicaCount;
   }
   if (voter_count >= 2) {
-    return state_.is_voter() && (pre_vote_count == 2 || !needs_every_vote());
+    return state_.is_voter() && (pre_vote_count == 2 || !needs_every_reply());
   }
   return pre_vote_count == 2 && is_restart_safe() && is_preferred_to(group_.peer_indexes[0]) &&
          is_preferred_to(group_.peer_indexes[1]);
@@ -323,7 +323,7 @@ void Election::count_votes() {
       has_quorum |= is_voter && state_.is_voter();
     }
   }
-  has_quorum = has_quorum && (vote_count == 2 || !needs_every_vote());
+  has_quorum = has_quorum && (reply_count == 2 || !needs_every_reply());
   if (!has_quorum && vote_count == 2 && is_restart_safe()) {
     group_.metrics.group_restarts.add();
     state_.become_voter();

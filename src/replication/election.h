@@ -58,7 +58,7 @@ class Election {
   void check_timeout();
   /// Nothing commits until all three have left view 0. Otherwise a group that then loses the other
   /// two disks would start again as a new one.
-  [[nodiscard]] bool needs_every_vote() const { return log_.get_last_index() == 0; }
+  [[nodiscard]] bool needs_every_reply() const { return log_.get_last_index() == 0; }
 
   [[nodiscard]] const Status* find_connected_status(std::uint8_t peer_index) const;
   [[nodiscard]] std::optional<GroupStatus> get_group_status() const;

@@ -235,6 +235,25 @@ TEST_F(RecoveryTest, DiskOfAnotherReplicaIsRefused) {
   EXPECT_EQ(get_state(2), "failed");
 }
 
+TEST(NewGroupTest, StartsAfterItsFirstLeaderLostPowerWithTheOnlyEntry) {
+  SimulatedGroup group;
+  group.start_missing_replicas();
+  const auto get_last_index = [&](std::uint8_t index) {
+    return group.get_replica(index).get_log().get_last_index();
+  };
+  ASSERT_TRUE(group.run_until([&] { return get_last_index(0) > 0; }, 1s));
+  group.isolate_replica(0);
+  group.hosts[1].inbox.clear();
+  group.hosts[2].inbox.clear();
+  group.run_for(500ms);
+  ASSERT_EQ(get_last_index(1) + get_last_index(2), 0);
+  group.cut_power(0);
+  group.heal_network();
+  group.start_missing_replicas();
+  ASSERT_TRUE(group.run_until([&] { return get_last_index(0) > 0; }, 10ms));
+  EXPECT_TRUE(group.run_until_commit(5s));
+}
+
 TEST(NewGroupTest, TwoErasedDisksNeverLookLikeANewGroup) {
   SimulatedGroup group;
   group.start_missing_replicas();
