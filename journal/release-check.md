@@ -74,3 +74,15 @@ initiator stayed running throughout. The order record was then enabled, and a se
 In each run, balances, limits, logins, instruments, trades and audit rows were unchanged, and an earlier deposit's repeat was a duplicate.
 Each client's executions equaled the trade export, and the second day's equaled the order export. The export of the first day's orders
 was refused as incomplete, which it is.
+
+## Sweeps of the simulator
+
+| Seeds | Failures |
+|---|---|
+| 10,001 to 40,000 | One: [shed-after-drain](bugs/shed-after-drain.md) |
+| 100,001 to 160,000 | Two. One was [first-entry-blocks-election](bugs/first-entry-blocks-election.md) |
+| 5,001 to 9,000 with `--fix` | None |
+
+The other, seed 153810, still fails `liveness`, and no answer in it is wrong. A gateway's link to an engine's leader breaks 10 ms after a long period of
+reordering, when its measured round trip is 100 ms. The simulator allows one heartbeat interval and 32 ms for finding a relay, and the gateway takes
+up to two intervals. Orders that it holds meanwhile get `unavailable` after that seed's `hold_timeout` of 30 ms. Neither the allowance nor the probes were changed.
