@@ -17,7 +17,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
-- [outdated-standby-files](outdated-standby-files.md): a standby with outdated secrets or engines counted as current
 
 ## Inherent limits
 
@@ -341,6 +340,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [orders-3](orders-3.md): the reinstatement closed a session that had logged in while its account was killed
 - [orders-4](orders-4.md): after a new generation, a killed account's balance was reported as of sequence 0
 - [orders-5](orders-5.md): with one engine down, orders that fitted were refused or delayed at the other
+- [outdated-standby-files](outdated-standby-files.md): a standby with outdated secrets or engines counted as current
 - [overdue-1](overdue-1.md): a FIX Logon with a long replay canceled the orders that another login had taken
 - [overdue-2](overdue-2.md): a FIX client that read nothing filled the adapter's disk
 - [overdue-3](overdue-3.md): the FIX adapter of 0.3.0 opened a newer database, and lost its queued reports

@@ -53,6 +53,7 @@ Result<> run_promotion(const PromoteOptions& options) {
              summary->statement_path.string());
   fmt::print("{} starts generation {}. The market is halted until `kestrel market resume`.\n",
              options.restore.directory.string(), summary->restore.next_generation);
+  fmt::print("Its secrets.toml has a new admin_token. Operators keep their tokens.\n");
   return {};
 }
 

@@ -99,4 +99,10 @@ Result<> rotate_secret(Deployment& deployment, const std::string& name, Rotation
   return next.set_value(std::string{});
 }
 
+void reset_admin_token(Deployment& deployment) {
+  deployment.admin_token = format_key(generate_secret_key());
+  deployment.next_secrets.admin_token.clear();
+  deployment.previous_secrets.admin_token.clear();
+}
+
 }  // namespace kestrel

@@ -12,6 +12,7 @@
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
 #include "config/password_key_record.h"
+#include "config/secrets.h"
 #include "config/whole_file.h"
 #include "recovery/audit_files.h"
 #include "recovery/generation_record.h"
@@ -237,6 +238,11 @@ Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Ge
       standby_directory / kBackupAuditName, admin::make_kill_records(plan->state.kill_audit_rows)));
   auto restore = install_restore(*plan, standby_directory, JournalTransfer::kLink);
   KESTREL_RETURN_IF_ERROR(restore);
+  // The old site may have retired the standby's token, which nothing here can reveal.
+  Deployment promoted = plan->cluster.get_deployment();
+  KESTREL_RETURN_IF_ERROR(read_secrets(promoted));
+  reset_admin_token(promoted);
+  KESTREL_RETURN_IF_ERROR(write_secrets(std::move(promoted)));
   KESTREL_RETURN_IF_ERROR(record_generation(standby, next_genesis.generation));
   return restore;
 }

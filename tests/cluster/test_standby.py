@@ -368,19 +368,20 @@ def test_outdated_secrets_at_the_standby_are_reported(start_with_standby, promot
     assert open_session(promoted_cluster).query_balance().balance == BALANCE
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/outdated-standby-files.md")
-def test_promotion_mentions_an_admin_token_that_was_not_copied(start_with_standby):
+def test_promotion_restores_no_retired_admin_token(start_with_standby, promote_standby):
     cluster, standby = start_with_standby(LONG_TIMEOUT)
     standby.start_process()
+    retired_token = cluster.admin_token
     for step in "add", "activate", "retire":
         cluster.run_command("rotate-secret", "admin_token", step)
         restart_cluster(cluster)
-    RiskDesk(cluster).run_command("account kill 1")
+    operator = RiskDesk(cluster).create_operator("auditor", "viewer")
     standby.wait_until_current()
-    cluster.run_command("down", "--force")
-    if "secrets.toml" not in run_local_promotion(standby):
-        pytest.fail("the promotion restored the retired admin_token without a warning")
+    promoted_cluster, _ = promote_standby(cluster, standby)
+    admin_node = promoted_cluster.nodes["admin-0"]
+    statuses = [admin_node.send_request("GET", "/api/v1/day/show", token=token)[0]
+                for token in (retired_token, operator.token, promoted_cluster.admin_token)]
+    assert statuses == [401, 200, 200]
 
 
 def test_engine_that_the_standby_config_lacks_is_reported(start_with_standby, promote_standby):
