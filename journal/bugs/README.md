@@ -5,6 +5,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [bench-feed-loss](bench-feed-loss.md): the bench's subscriber misses live feed messages at 3M orders/s
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [fix-mixed-engine-sets](fix-mixed-engine-sets.md): a FIX account cannot trade while another account of its login awaits a dead engine
 - [K21](K21.md): one large account's login stalls other accounts at its engines
