@@ -11,7 +11,7 @@ from an empty log instead of staying `blocked`.
 Cause: The first view needed three pre-votes but only two votes, so replica 2 could stay in view 0 while entries
 committed.
 
-Fix: A candidate with an empty log needs all three votes.
+Fix: A candidate with an empty log needs both peers' replies (at first their votes: see [first-entry-blocks-election](first-entry-blocks-election.md)).
 
 Test: `NewGroupTest.TwoErasedDisksNeverLookLikeANewGroup` failed without the fix.
 
