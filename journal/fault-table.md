@@ -35,6 +35,29 @@ The target is the worst of five runs, which no row has had.
 
 [Moving replicas](replica-placement.md) has the runs of that design. Three runs with a probe for long polls were lost to a slow symbol lookup.
 
+## At 87cf6ed9
+
+One run of each, without the status script, and with 0.0 to 0.1% steal. Misses are bold. No check failed, and no session timed out. Only `engine-slow` in `fleet` had a reject for unavailability, a gap or overload.
+`no-fault`, `responder-slow`, `sequencer-slow`, the overload and 6M orders/s were not run.
+
+| Fault | Figure | Target | `pinned`, rings | `fleet`, sockets |
+|---|---|---|---|---|
+| `engine-crash` | Outage; healthy after | 50 ms; 10 s | 10; 3.1 | 11; 2.6 |
+| `engine-crash-late` | The same | | 4; 2.6 | Not run |
+| `sequencer-crash` | The same | | 2; 3.1 | **69**; 3.0 |
+| `sequencer-crash-late` | The same | | 3; 6.2 | 17; 7.5 |
+| `engine-pause` | Outage | 100 ms | 54 | 74 |
+| `sequencer-pause` | The same | | 4 | 24 |
+| `partition` | The same | | 3 | 14 |
+| `gateway-crash` | Outage | 250 ms | **312** | 51 |
+| The same with 40,000 sessions, at 300,000 orders/s | The same | | Not possible | **449** |
+| `engine-slow` | Refused orders | 0 | 0 | **4,021** |
+| `cpu-contention` | Elections | 0 | Not run | 0 |
+| `disk-stall` | Worst second's p99 | 10 ms | **43** | **24** |
+| `huge-books` | Bystanders' longest round trip | 10 ms | **30** | Not run |
+
+`partition` in `fleet` had two elections, and `disk-stall` none. The misses of `sequencer-crash`, `gateway-crash` in `pinned` (109 ms before, with nine gateways instead of eight) and `disk-stall` were not diagnosed.
+
 ## Causes
 
 - **`partition`, 231 ms.** The bench drops the leader's input first, and its output only once every other node has the rule. A leader that receives

@@ -40,7 +40,7 @@ A sleeping replica's waits would count, so it asks for a poll each millisecond, 
 | `responder-slow` | `pinned` | 0.2%, 0.2% | 0, 0 | 62, 62 | Under 1 in both |
 | `sequencer-slow` | `fleet` | 0.0%, 0.0% | 0, 0 | 16, **85** | 4 to 5, 3 to 4 |
 
-A second `engine-slow` run in `fleet`, with the rule and 0.1% steal, refused 5,033 orders in the 0.6 s before its handover: a gateway refuses after 200 ms of backlog.
+A second `engine-slow` run in `fleet`, with the rule and 0.1% steal, refused 5,033 orders in the 0.6 s before its handover: a gateway refuses after 200 ms of backlog. With the final code and the optimized build, it refused 4,021, and `cpu-contention` caused no election.
 
 The responder's stalls were long enough for the existing lag rule there; only the simulator shows the new one, with shorter slices.
 

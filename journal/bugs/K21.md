@@ -23,6 +23,7 @@ remain, and a gateway still scans a book in one step for a Mass Cancel that wait
 | | `pinned` | 3.0% | 2,402, with 3.3M refusals from before the first of the three | 1,625 |
 | Pages, at 92b739a | `pinned` | 0.0% | 20 | 7 |
 | Pages, in the quick build; [smaller windows](../paged-books.md#smaller-windows) did not lower the maximum | `pinned` | 0.0%, 0.4%, 0.4% | 24, 29, 50 | 9, 7, 10 |
+| Pages, at 87cf6ed9 | `pinned` | 0.1% | 30 | 9 |
 
 In `fleet`, no poll computed for over 7 ms, and the longer ones were of two replicas that had lost their shared CPU. In the run with 3% steal, engines
 spent up to 860 ms in the growth of a vector on the order path, probably the feed's buffer, which no longer doubles.
