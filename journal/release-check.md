@@ -86,3 +86,10 @@ was refused as incomplete, which it is.
 The other, seed 153810, still fails `liveness`, and no answer in it is wrong. A gateway's link to an engine's leader breaks 10 ms after a long period of
 reordering, when its measured round trip is 100 ms. The simulator allows one heartbeat interval and 32 ms for finding a relay, and the gateway takes
 up to two intervals. Orders that it holds meanwhile get `unavailable` after that seed's `hold_timeout` of 30 ms. Neither the allowance nor the probes were changed.
+
+## After the last fixes
+
+Another model tester repeated the recorded fault runs at 78823071, with new seeds and both durabilities, and lost each of three nearby sites, 24 times in all.
+No acked order was lost, and no approval was wrong. It found [restore-retired-token](bugs/restore-retired-token.md). Three runs differed from their own
+expectations: two in an order of rows that the manual does not promise, and one in its drop copy, because FIX reported four orders as `not_live_after_reconnect`
+that had expired unfilled while their gateway was cut off, and sent one fill before an earlier Replaced. These runs had light load.

@@ -11,6 +11,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [restore-retired-token](restore-retired-token.md): a restore brings back an `admin_token` that was retired after the backup
 
 ## Partly fixed
 

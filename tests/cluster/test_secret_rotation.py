@@ -6,7 +6,7 @@ import pytest
 
 from kestrel_client import soup
 from support.cluster import run_kestrel
-from support.recovery import start_new_generation
+from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import open_session, send_login
 from support.trader import BackgroundLoad
@@ -80,6 +80,21 @@ def test_repeat_returns_its_secret_after_password_key_has_changed(cluster, desk,
         take_step(cluster, "password_key", step)
     results = [(desk.fetch_json(command), key) for command, key in commands.items()]
     assert [result[key] for result, key in results if result["duplicate"]] == secrets
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/restore-retired-token.md")
+def test_restore_brings_back_no_retired_admin_token(cluster, tmp_path):
+    retired_token = cluster.admin_token
+    cluster.run_command("backup", tmp_path / "backup")
+    for step in ("add", "activate", "retire"):
+        take_step(cluster, "admin_token", step)
+    restore_backup(cluster, tmp_path / "backup", stays_halted=True)
+    status, _ = cluster.nodes["admin-0"].send_request("GET", "/api/v1/day/show",
+                                                      token=retired_token)[:2]
+    if status == 200:
+        pytest.fail("the restored cluster accepts the retired admin_token")
+    assert status == 401
 
 
 def test_step_is_refused_out_of_order_or_before_every_node_has_the_last(cluster):
