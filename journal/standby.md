@@ -54,9 +54,13 @@ others copy them while the group runs, and the scrub verifies them.
 | Design | Trades lost, s | Median lag, s | Command to resumed market, s | To healthy replicas, s |
 |---|---|---|---|---|
 | Fetch, then apply | 2.7, 1.6, 1.4 | 2.1, 1.4, 1.1 | 3.5, 2.6, 2.8 | 12.6, 13.8, 14.3 |
+| Fetch while applying; the quick build, with 9 to 54 s of steal time a run | 2.9, 0.4, 1.1 | 1.5, 0.6, 1.3 | 4.3, 4.8, 3.8 | 12.5, 17.4, 13.4 |
 
 The wrong guess was that the two steps together would fit: the transfer takes 60% of the time, and applying takes about 220 ns of CPU a report, or 30%, before its syncs. At up to 700,000 orders/s
 that design lost about 0.1 s. The standby now requests the next entries before it applies the last.
+
+That still misses 1 s in two of three runs, and the builds and hosts differ, so its own gain is not shown. Applying and syncing took 7.0, 4.9 and 5.7 s of 15, so the limit is the fetch: the replica's
+read, or the link on its shared CPUs. They were not timed apart. The first trade followed the command by 4.4, 5.0 and 4.0 s.
 
 Accept p99 in alternating runs was 80, 45 and 39 µs without a standby, and 35, 34 and 31 µs with one. The host's steal time fell throughout, so this shows no cost above the noise, and no gain.
 
