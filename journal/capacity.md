@@ -228,3 +228,16 @@ One run of 2 s each, on a host that withheld 0.2 to 0.4 CPUs. Nothing was change
 | `small`, 5,000 orders/s | 947, 1,626; with `replicated`, 178, 429 |
 | `pinned` on rings, 300,000/s | 1,152, 10,445. [The disk's limit](fsync-commit.md) for twelve replicas is about 800 |
 | Offered 3M/s, of which it carried 2.37M | 2,534, 14,131 |
+
+## 6M orders/s at ee4cdfdf
+
+The one sustained run did not repeat. Three runs of 60 s, with 8 gateways and 4 engines, the check after the load and at most 0.13% steal time, had no violation:
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Unavailable, millions | 43.5 | 29.5 | 34.7 |
+| Accept p50, µs | 7.5 | 6.05 | 6.7 |
+| Accept p99, µs | 285,082 | 245,760 | 265,421 |
+| Feed messages missed live, millions | 19.3 | 11.0 | 19.7 |
+
+Journal lag grew in each. Whether the host or a later commit is the cause was not measured.
