@@ -208,11 +208,22 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
       std::ranges::max(sources | std::views::transform([](const Source& source) {
                          return source.summary.journal_sequence;
                        }));
+  bool applies_all_entries = true;
   const auto should_apply = [&](std::uint64_t index) {
-    return options.keeps_unconfirmed_entries || index <= log_end->context.commit_index ||
-           service.get_sequencer().get_state().get_last_sequence() < journal_end;
+    applies_all_entries = options.keeps_unconfirmed_entries ||
+                          index <= log_end->context.commit_index ||
+                          service.get_sequencer().get_state().get_last_sequence() < journal_end;
+    return applies_all_entries;
   };
-  KESTREL_RETURN_IF_ERROR(replay_stored_log(*newest.disk, machine, should_apply));
+  const auto replay_end = replay_stored_log(*newest.disk, machine, should_apply);
+  KESTREL_RETURN_IF_ERROR(replay_end);
+  if (const LogPosition expected = newest.summary.log_position;
+      log_end->get_position() != expected ||
+      (applies_all_entries && replay_end->get_position() != expected)) {
+    return make_error("the log in {} ended at index {}, but not when it was read again",
+                      newest.summary.directory.string(), expected.index);
+  }
+  result.log_end = *replay_end;
   if (conflict_sequence) {
     return make_error("the log in {} contradicts the committed event {}; choose sources without it",
                       newest.summary.directory.string(), *conflict_sequence);

@@ -29,6 +29,7 @@ struct SurvivingState {
   Genesis next_genesis;
   Sequence last_sequence{};      // `next_genesis` reflects exactly the events through it.
   Sequence log_sequence{};       // Later events came from trade journals alone.
+  LogCursor log_end;             // Of the entries that were replayed.
   Sequence readable_sequence{};  // The sources have every later event through it.
   std::vector<Sequence> unidentified_sequences;  // See JournalTail.
   std::vector<KillAuditRow> kill_audit_rows;     // `next_genesis` does not have them.

@@ -16,7 +16,7 @@ using IndexPredicate = std::function<bool(std::uint64_t)>;
 /// Returns the end of the entries after `checkpoint`, and applies them if there is a state machine.
 Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
                              StateMachine* state_machine, const IndexPredicate& should_apply) {
-  auto scanner = LogScanner::open(disk, checkpoint.index);
+  auto scanner = LogScanner::open(disk, checkpoint.index, ReadErrorPolicy::kFail);
   KESTREL_RETURN_IF_ERROR(scanner);
   LogCursor end = checkpoint;
   while (*scanner) {
@@ -92,19 +92,21 @@ Result<std::uint64_t> find_oldest_replay_index(DiskReader& disk) {
   for (std::uint64_t index = UINT64_MAX; index > 0;) {
     const auto checkpoint =
         read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions, index - 1);
-    index = checkpoint && *checkpoint ? (*checkpoint)->index : 0;
-    if (const auto cursor = follow_stored_state(disk, nullptr, {}, index);
-        cursor && cursor->get_position() == *end) {
+    KESTREL_RETURN_IF_ERROR(checkpoint);
+    index = *checkpoint ? (*checkpoint)->index : 0;
+    const auto cursor = follow_stored_state(disk, nullptr, {}, index);
+    KESTREL_RETURN_IF_ERROR(cursor);
+    if (cursor->get_position() == *end) {
       oldest_index = index;
     }
   }
   return oldest_index;
 }
 
-Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine,
-                           const IndexPredicate& should_apply, std::uint64_t max_checkpoint_index) {
-  return follow_stored_state(disk, &state_machine, should_apply, max_checkpoint_index)
-      .map([](const LogCursor& /*end*/) {});
+Result<LogCursor> replay_stored_log(DiskReader& disk, StateMachine& state_machine,
+                                    const IndexPredicate& should_apply,
+                                    std::uint64_t max_checkpoint_index) {
+  return follow_stored_state(disk, &state_machine, should_apply, max_checkpoint_index);
 }
 
 }  // namespace kestrel

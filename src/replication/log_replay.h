@@ -6,7 +6,8 @@
 #include "storage/disk.h"
 
 // For tools that rebuild the state of a stopped replica. They use its newest intact checkpoint and
-// every entry that follows it without a hole, committed or not.
+// every entry that follows it without a hole, committed or not. A failed read of the log is an
+// error, and never its end.
 
 namespace kestrel {
 
@@ -19,9 +20,9 @@ namespace kestrel {
 [[nodiscard]] Result<> replay_entry(StateMachine& state_machine, const LogCursor& previous,
                                     const LogCursor& cursor, const StoredEntry& entry);
 
-/// Leaves `state_machine` with no unfinished command. If `should_apply` is
+/// Returns the position of `state_machine`, which has no unfinished command. If `should_apply` is
 /// set, the replay ends before the first index that it refuses.
-[[nodiscard]] Result<> replay_stored_log(
+[[nodiscard]] Result<LogCursor> replay_stored_log(
     DiskReader& disk, StateMachine& state_machine,
     const std::function<bool(std::uint64_t)>& should_apply = {},
     std::uint64_t max_checkpoint_index = UINT64_MAX);

@@ -68,10 +68,11 @@ Result<> remove_segments_from(Disk& disk, std::uint64_t index) {
   return {};
 }
 
-Result<std::optional<LogScanner>> LogScanner::open(DiskReader& disk, std::uint64_t index) {
+Result<std::optional<LogScanner>> LogScanner::open(DiskReader& disk, std::uint64_t index,
+                                                   ReadErrorPolicy policy) {
   auto first_indexes = kSegmentNames.list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(first_indexes);
-  LogScanner scanner{disk};
+  LogScanner scanner{disk, policy};
   // The earlier segments from newest to oldest, and then the later ones.
   std::reverse(first_indexes->begin(),
                std::ranges::partition_point(
@@ -91,8 +92,12 @@ Result<bool> LogScanner::open_segment(std::uint64_t first_index, const LogCursor
   const std::string name = kSegmentNames.format_name(first_index);
   auto file = disk_->open_file(name);
   KESTREL_RETURN_IF_ERROR(file);
-  auto reader = SegmentReader::open(std::move(*file), name, corruption_);
+  std::optional<Error> read_error;
+  auto reader = SegmentReader::open(std::move(*file), name, read_error);
   KESTREL_RETURN_IF_ERROR(reader);
+  if (read_error) {
+    KESTREL_RETURN_IF_ERROR(on_read_error(*read_error));
+  }
   if (!*reader || (*reader)->get_start().index + 1 != first_index ||
       (expected && !(*reader)->get_start().is_at(*expected))) {
     return false;
@@ -105,7 +110,7 @@ Result<bool> LogScanner::open_segment(std::uint64_t first_index, const LogCursor
 
 Result<Bytes> LogScanner::read_block() {
   corruption_.reset();
-  if (const Bytes entries = read_entries(); !entries.empty()) {
+  if (auto entries = read_entries(); !entries || !entries->empty()) {
     return entries;
   }
   const auto first_indexes = kSegmentNames.list_numbers(*disk_);
@@ -115,7 +120,7 @@ Result<Bytes> LogScanner::read_block() {
     return Bytes{};
   }
   // A writer completes a segment before it creates the next, perhaps after the read above.
-  if (const Bytes entries = read_entries(); !entries.empty()) {
+  if (auto entries = read_entries(); !entries || !entries->empty()) {
     return entries;
   }
   const auto is_open = open_segment(*next, &cursor_);
@@ -130,12 +135,20 @@ Result<Bytes> LogScanner::read_block() {
   return Bytes{};
 }
 
-Bytes LogScanner::read_entries() {
+Result<Bytes> LogScanner::read_entries() {
   buffer_.clear();
   if (const Result<> result = reader_->read_entries(cursor_, buffer_); !result) {
-    corruption_ = result.error();
+    KESTREL_RETURN_IF_ERROR(on_read_error(result.error()));
   }
-  return buffer_;
+  return Bytes{buffer_};
+}
+
+Result<> LogScanner::on_read_error(Error error) {
+  if (policy_ == ReadErrorPolicy::kFail) {
+    return tl::unexpected{std::move(error)};
+  }
+  corruption_ = std::move(error);
+  return {};
 }
 
 Result<> LogScanner::check_end() {

@@ -25,13 +25,18 @@ inline constexpr FileNamePattern kSegmentNames{"log", "entries"};
 /// Removes the segments that start after entry `index`, newest first.
 [[nodiscard]] Result<> remove_segments_from(Disk& disk, std::uint64_t index);
 
+enum class ReadErrorPolicy : std::uint8_t {
+  kEndLog,  // As corruption does, which get_corruption() reports.
+  kFail,
+};
+
 /// Reads a log's intact entries in order. Another process may be appending to it.
 class LogScanner {
  public:
   /// Starts with the last segment that starts at or before the end of entry `index`, or else with
   /// the first. Returns std::nullopt if there is no usable segment.
-  [[nodiscard]] static Result<std::optional<LogScanner>> open(DiskReader& disk,
-                                                              std::uint64_t index);
+  [[nodiscard]] static Result<std::optional<LogScanner>> open(
+      DiskReader& disk, std::uint64_t index, ReadErrorPolicy policy = ReadErrorPolicy::kEndLog);
 
   /// Returns the next entries, valid until the next call, or no bytes at the log's current end.
   [[nodiscard]] Result<Bytes> read_block();
@@ -52,12 +57,14 @@ class LogScanner {
   [[nodiscard]] const std::optional<Error>& get_corruption() const { return corruption_; }
 
  private:
-  explicit LogScanner(DiskReader& disk) : disk_{&disk} {}
+  LogScanner(DiskReader& disk, ReadErrorPolicy policy) : disk_{&disk}, policy_{policy} {}
 
   [[nodiscard]] Result<bool> open_segment(std::uint64_t first_index, const LogCursor* expected);
-  [[nodiscard]] Bytes read_entries();
+  [[nodiscard]] Result<Bytes> read_entries();
+  [[nodiscard]] Result<> on_read_error(Error error);
 
   DiskReader* disk_;
+  ReadErrorPolicy policy_;
   std::optional<SegmentReader> reader_;
   std::vector<LogCursor> segments_;
   LogCursor cursor_;

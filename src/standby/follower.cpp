@@ -101,10 +101,9 @@ Result<> Follower::start_when_journal_is_complete() {
   if (const auto image = std::exchange(received_checkpoint_, std::nullopt)) {
     KESTREL_RETURN_IF_ERROR(store_checkpoint(image->get_cursor().index, image->bytes));
   }
-  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk_, machine_));
-  KESTREL_RETURN_IF_ERROR(journal_result_);
-  const auto log_end = find_last_stored_cursor(disk_);
+  const auto log_end = replay_stored_log(disk_, machine_);
   KESTREL_RETURN_IF_ERROR(log_end);
+  KESTREL_RETURN_IF_ERROR(journal_result_);
   log_end_ = *log_end;
   return take_checkpoint();
 }

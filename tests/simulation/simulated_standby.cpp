@@ -166,7 +166,7 @@ void SimulatedStandby::check_disk() {
                                 replayed_count += events.size();
                               }};
   ServiceMachine machine{context, channels, sequencer};
-  const Result<> result = replay_stored_log(disk_, machine);
+  const auto result = replay_stored_log(disk_, machine);
   const Sequence last_sequence = sequencer.get_sequencer().get_state().get_last_sequence();
   checks.require(result && last_sequence >= confirmed_sequence_, Check::kStandby,
                  "the standby confirmed sequence {}, but its disk replays to {}{}",

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "replication/log_replay.h"
 #include "replication/log_segment.h"
 #include "support/memory_disk.h"
 #include "wire/order_messages.h"
@@ -204,6 +205,17 @@ TEST_F(SegmentFileTest, DamageEndsTheLogButLeavesLaterFramesReadable) {
   EXPECT_FALSE(read_segment_block(disk_, {}, scanner.get_cursor(), log_.bytes.size()));
   EXPECT_TRUE(read_segment_block(disk_, {}, log_.cursors[kEntryCount - 1], log_.bytes.size()));
   EXPECT_FALSE(scanner.check_end());
+}
+
+TEST_F(SegmentFileTest, ReadErrorIsNotTheEndOfAStoredLog) {
+  const MemoryDisk::Image image = disk_.copy_image();
+  EXPECT_EQ(find_last_stored_cursor(disk_).value().index, kEntryCount);
+  for (const std::size_t offset : {0, 4096, 1 << 20, 3 << 20}) {
+    disk_.restore_image(image);
+    disk_.add_bad_sector(image.begin()->first, offset);
+    EXPECT_FALSE(find_last_stored_cursor(disk_)) << "offset " << offset;
+    EXPECT_FALSE(find_oldest_replay_index(disk_)) << "offset " << offset;
+  }
 }
 
 }  // namespace
