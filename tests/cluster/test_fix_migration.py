@@ -15,13 +15,19 @@ from support.waiting import wait_until
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1",
-                    "03d0eda": "U00005-1", "1d88627": "U00005-1"}
+                    "03d0eda": "U00005-1", "1d88627": "U00005-1", "4b5ebc73": "U00005-1"}
 BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
+
+
+def log_on_stored_session(adapter, commit):
+    """Only the session of 4b5ebc73 had a TestRequest and its answer."""
+    next_number = 5 if commit == "4b5ebc73" else 4
+    return log_on(adapter, next_number, login=5, MsgSeqNum=next_number + 1)
 
 
 def test_stored_session_and_order_continue(release, stored_cluster):  # noqa: F811
     with contextlib.closing(Adapter(stored_cluster)) as adapter:
-        connection = log_on(adapter, next_number=4, login=5, MsgSeqNum=5)
+        connection = log_on_stored_session(adapter, release)
         connection.send_message(dict(MsgType=2, BeginSeqNo=3, EndSeqNo=3))
         connection.expect_message(ExecType="F", ClOrdID="resting", PossDupFlag="Y")
         connection.send_message(make_status_request("resting"))
@@ -163,7 +169,7 @@ def test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order(fix_adap
 
 
 @pytest.mark.parametrize("event", ["kill", "new_generation"])
-def test_first_logon_reports_a_missed_execution(stored_cluster, event):  # noqa: F811
+def test_first_logon_reports_a_missed_execution(release, stored_cluster, event):  # noqa: F811
     execution = open_session(stored_cluster, 9).execute_order(7, side="S", symbol="SYM004")
     if event == "kill":
         RiskDesk(stored_cluster).apply_action("account kill 5")
@@ -174,5 +180,5 @@ def test_first_logon_reports_a_missed_execution(stored_cluster, event):  # noqa:
         stored_cluster.run_command("new-generation", "--accept-data-loss", "--generation=1")
         stored_cluster.start_nodes()
     with contextlib.closing(Adapter(stored_cluster)) as adapter:
-        connection = log_on(adapter, next_number=4, login=5)
+        connection = log_on_stored_session(adapter, release)
         connection.expect_message(ExecType="F", ClOrdID="resting", CumQty=10, OrdStatus=2)

@@ -16,7 +16,7 @@ from support.stored_data import (
 from support.waiting import wait_for_value, wait_until
 
 
-@pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda", "1d88627"])
+@pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda", "1d88627", "4b5ebc73"])
 def release(request):
     return request.param
 

@@ -9,7 +9,7 @@ add_executable(allocation_test allocation_test.cpp allocation_counter.cpp fix_al
 target_link_libraries(allocation_test PRIVATE kestrel_fix kestrel_node_replay GTest::gtest_main)
 add_test(NAME allocation_test COMMAND allocation_test --gtest_brief=1)
 
-foreach(release 22a83c2 452669b 03d0eda 1d88627)
+foreach(release 22a83c2 452669b 03d0eda 1d88627 4b5ebc73)
   file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/fixtures/${release}/logs.tar.xz
        DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/${release})
 endforeach()

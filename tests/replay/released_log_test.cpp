@@ -43,17 +43,21 @@ ByteBuffer flatten_state(Bytes state) {
   return flat_state;
 }
 
-/// Hashes every message that the service queues for a peer. Also checks that a release's checkpoint
-/// converts to the current state, at regular intervals.
+/// Hashes every message that the service queues for a peer. With `has_flat_checkpoints`, also
+/// checks at regular intervals that the release's checkpoint converts to the current state.
 class OutputHasher final : public ServiceMachine {
  public:
-  OutputHasher(const NodeContext& context, ChannelTable& channels, Service& service)
-      : ServiceMachine{context, channels, service}, context_{context}, channels_{channels} {}
+  OutputHasher(const NodeContext& context, ChannelTable& channels, Service& service,
+               bool has_flat_checkpoints)
+      : ServiceMachine{context, channels, service},
+        context_{context},
+        channels_{channels},
+        has_flat_checkpoints_{has_flat_checkpoints} {}
 
   /// A command can discard messages, so those of the previous one are hashed first.
   Result<> apply_command(Command command, EntryTime time) override {
     hash_new_messages();
-    if (command_count_++ % kConversionInterval == 0) {
+    if (command_count_++ % kConversionInterval == 0 && has_flat_checkpoints_) {
       expect_exact_conversion();
     }
     return ServiceMachine::apply_command(command, time);
@@ -86,6 +90,7 @@ class OutputHasher final : public ServiceMachine {
 
   NodeContext context_;
   ChannelTable& channels_;
+  bool has_flat_checkpoints_;
   std::uint64_t command_count_ = 0;
   std::map<std::pair<NodeId, std::uint64_t>, std::uint64_t> hashed_counts_;  // By peer and session.
   std::uint64_t digest_ = 0;
@@ -98,6 +103,7 @@ struct Digests {
 
 struct Release {
   const char* commit;
+  bool has_flat_checkpoints = true;
   Digests first_engine;
   Digests second_engine;
   Digests sequencer;
@@ -116,13 +122,18 @@ class ReleasedLogTest : public testing::TestWithParam<Release> {
   }
 
   void expect_digests(const NodeContext& context, Service& service, Digests expected) {
-    OutputHasher machine{context, channels_, service};
+    OutputHasher machine{context, channels_, service, GetParam().has_flat_checkpoints};
     const auto disk = open_posix_disk_reader(deployment_.get_directory() / "data" /
                                              format_node_name(context.node_id));
     ASSERT_TRUE(replay_stored_log(*disk.value(), machine));
     EXPECT_EQ(machine.hash_new_messages(), expected.output);
-    EXPECT_EQ(extend_digest(0, flatten_state(serialize_state(machine))), expected.state);
-    machine.expect_exact_conversion();
+    const ByteBuffer state = serialize_state(machine);
+    if (GetParam().has_flat_checkpoints) {
+      EXPECT_EQ(extend_digest(0, flatten_state(state)), expected.state);
+      machine.expect_exact_conversion();
+    } else {
+      EXPECT_EQ(extend_digest(0, state), expected.state);
+    }
   }
 
   void expect_engine_digests(const char* node_name, Digests expected) {
@@ -180,7 +191,13 @@ INSTANTIATE_TEST_SUITE_P(
                             .first_engine = {4170034034079240350U, 10637038072455446982U},
                             .second_engine = {13547491014647816912U, 417493225993330983U},
                             .sequencer = {11549638129672264333U, 16561713509276430202U},
-                            .event_digest = 2677482764385879181U}),
+                            .event_digest = 2677482764385879181U},
+                    Release{.commit = "4b5ebc73",
+                            .has_flat_checkpoints = false,
+                            .first_engine = {12908550062391060753U, 15256999450926720662U},
+                            .second_engine = {4086039269830945874U, 2334489517882338076U},
+                            .sequencer = {4182093823246471848U, 8918688220220765405U},
+                            .event_digest = 13976861724052202087U}),
     [](const auto& test) { return test.param.commit; });
 
 }  // namespace

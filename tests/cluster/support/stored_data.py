@@ -19,17 +19,34 @@ ACCOUNT_IDS = [1, 2, 3, 4, 5, 1001]
 KILLED_ACCOUNT_ID = 4
 TRADE_COLUMNS = ["time", "account_id", "order_id", "symbol", "side", "quantity", "price",
                  "liquidity", "match_number"]
+# The last actions of site.tar.xz, each with its operator. None is the holder of admin_token.
+SITE_ACTIONS = [
+    ("north-risk", "account deposit 1 700 --request-id firm-deposit"),
+    ("north-risk", "firm move-credit 1 5 25 --request-id firm-move"),
+    ("north-risk", "account restrict 1 SYM002 --request-id firm-restrict"),
+    (None, "firm set-limit north 3000000 --request-id firm-limit"),
+    (None, "account withdraw 3 250 --request-id withdrawal"),
+    (None, "account set-balance 2 900000 --request-id balance"),
+    (None, "account set-position-limit 2 --symbol SYM003 --max-long 40 --request-id position"),
+    (None, "account set-engines 9 0 --request-id engines"),
+    (None, "account cancel-orders 3 --symbol SYM001 --request-id cancel"),
+    (None, "account kill 4 --request-id kill"),
+    (None, "instrument halt SYM003 --request-id halt"),
+    (None, "market set-rules --market-collar-bps 300 --request-id rules"),
+]
 
 
-def assign_unique_addresses(config_path):
-    """Keep concurrent copies of the fixture apart."""
+def assign_unique_addresses(*config_paths):
+    """Keep concurrent copies of the fixture apart. All `config_paths` are of one cluster."""
     suffix = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
-    text = config_path.read_text()
-    for name, value in [("address", f"127.42.{suffix}"), ("multicast_group", f"239.192.{suffix}")]:
-        text = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', text)
-    # The prefix is also part of each marker_path.
-    prefix = re.search('(?m)^shared_memory_prefix = "(.*)"', text)[1]
-    config_path.write_text(text.replace(prefix, f"kestrel_{secrets.token_hex(8)}"))
+    new_prefix = f"kestrel_{secrets.token_hex(8)}"
+    for config_path in config_paths:
+        text = config_path.read_text()
+        for name, network in [("address", "127.42"), ("multicast_group", "239.192")]:
+            text = re.sub(f'(?m)^{name} = ".+"', f'{name} = "{network}.{suffix}"', text)
+        # The prefix is also part of each marker_path.
+        prefix = re.search('(?m)^shared_memory_prefix = "(.*)"', text)[1]
+        config_path.write_text(text.replace(prefix, new_prefix))
 
 
 def extract_cluster(release, archive_name, directory):
@@ -77,6 +94,21 @@ def read_stored_state(cluster, trade_count):
         audit=[select_fields(record, "time", "action", "request_id", "outcome")
                for record in desk.fetch_audit_records()],
         sessions=[read_session_state(cluster, account_id) for account_id in [1, 2, 3]])
+
+
+def read_site_state(desk):
+    """Return what a restore and a promotion keep too."""
+    return dict(
+        trades=[desk.export_trades("--day-number", day_number) for day_number in [1, 2]],
+        accounts=[select_fields(desk.fetch_json("account show", account_id), "account_id", "firm",
+                                "mode", "balance", "filled", "killed", "restricted_symbols",
+                                "position_limits", "engines") for account_id in range(1, 11)],
+        firm=select_fields(desk.fetch_json("firm show north"), "limit", "credit"),
+        operators=[select_fields(operator, "name", "role", "firm")
+                   for operator in desk.fetch_json("operator list")["operators"]],
+        symbols=[row["symbol"] for row in desk.fetch_json("instrument list")["instruments"]],
+        audit=[select_fields(record, "time", "action", "request_id", "outcome")
+               for record in desk.fetch_audit_records("--limit", 1000)])
 
 
 def check_trades(rows, stored_state):
