@@ -16,11 +16,12 @@ namespace {
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
 // ancestor generations. Version 6 appends the day's start time, and version 7 a count and the
-// reference events. A genesis is written in the oldest version from 4 that holds it, so that its
-// fingerprint stays the same.
+// reference events. Version 8 appends the rule version. A genesis is written in the oldest version
+// from 4 that holds it, so that its fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 7;
+constexpr std::uint64_t kFormatVersion = 8;
+constexpr std::uint64_t kUnversionedRulesFormatVersion = 7;
 constexpr std::uint64_t kEventlessFormatVersion = 6;
 constexpr std::uint64_t kUntimedFormatVersion = 5;
 constexpr std::uint64_t kUncountedFormatVersion = 4;
@@ -96,6 +97,19 @@ std::uint32_t get_count(const auto& elements) {
   return static_cast<std::uint32_t>(elements.size());
 }
 
+std::uint64_t select_format_version(const Genesis& genesis) {
+  if (genesis.rule_version > RuleVersion::kRelease040) {
+    return kFormatVersion;
+  }
+  if (!genesis.reference_events.empty()) {
+    return kUnversionedRulesFormatVersion;
+  }
+  if (genesis.day_start_time != WallTime{}) {
+    return kEventlessFormatVersion;
+  }
+  return genesis.first_counted_generation ? kUntimedFormatVersion : kUncountedFormatVersion;
+}
+
 std::string encode_body(const Genesis& genesis, std::uint64_t id) {
   std::string body;
   body.reserve(genesis.accounts.size() * sizeof(AccountRecord) +
@@ -142,24 +156,18 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, std::as_bytes(std::span{genesis.execution_totals}));
     append_raw(body, std::as_bytes(std::span{genesis.empty_ancestor_generations}));
   }
-  if (genesis.day_start_time != WallTime{} || !genesis.reference_events.empty()) {
+  const std::uint64_t version = select_format_version(genesis);
+  if (version > kUntimedFormatVersion) {
     append_raw(body, to_bytes(genesis.day_start_time));
   }
-  if (!genesis.reference_events.empty()) {
+  if (version > kEventlessFormatVersion) {
     append_raw(body, to_bytes(get_count(genesis.reference_events)));
     append_raw(body, std::as_bytes(std::span{genesis.reference_events}));
   }
+  if (version > kUnversionedRulesFormatVersion) {
+    append_raw(body, to_bytes(genesis.rule_version));
+  }
   return body;
-}
-
-std::uint64_t select_format_version(const Genesis& genesis) {
-  if (!genesis.reference_events.empty()) {
-    return kFormatVersion;
-  }
-  if (genesis.day_start_time != WallTime{}) {
-    return kEventlessFormatVersion;
-  }
-  return genesis.first_counted_generation ? kUntimedFormatVersion : kUncountedFormatVersion;
 }
 
 std::uint64_t compute_hash(Bytes body, std::uint64_t seed) {
@@ -179,7 +187,8 @@ class BodyDecoder {
         is_version_3_{version == 3},
         has_totals_{version > kUncountedFormatVersion},
         has_day_start_time_{version > kUntimedFormatVersion},
-        has_events_{version > kEventlessFormatVersion} {}
+        has_events_{version > kEventlessFormatVersion},
+        has_rule_version_{version > kUnversionedRulesFormatVersion} {}
 
   bool decode_body(Genesis& genesis) {
     BodyHeader header;
@@ -190,6 +199,7 @@ class BodyDecoder {
     genesis.market = {header.day_number, header.phase, header.unnamed_start_hour};
     genesis.engine_count = header.engine_count;
     genesis.id = header.id;
+    genesis.rule_version = RuleVersion::kRelease040;
     genesis.day_start_sequence = header.day_start_sequence;
     return (is_version_3_ || consume_elements(header.firm_count, genesis.firms)) &&
            consume_elements(header.previous_generation_count, genesis.previous_last_sequences) &&
@@ -199,7 +209,8 @@ class BodyDecoder {
            consume_elements(header.account_count, genesis.accounts) &&
            consume_elements(header.login_count, genesis.logins) && consume_totals(genesis) &&
            (!has_day_start_time_ || consume_element(genesis.day_start_time)) &&
-           (!has_events_ || consume_events(genesis)) && bytes_.empty();
+           (!has_events_ || consume_events(genesis)) &&
+           (!has_rule_version_ || consume_element(genesis.rule_version)) && bytes_.empty();
   }
 
  private:
@@ -281,6 +292,7 @@ class BodyDecoder {
   bool has_totals_;
   bool has_day_start_time_;
   bool has_events_;
+  bool has_rule_version_;
 };
 
 struct GenesisFile {
@@ -306,6 +318,10 @@ Result<GenesisFile> read_genesis_file(const std::filesystem::path& path, std::si
   GenesisFile file{.version = header->version};
   if (!BodyDecoder{bytes, file.version}.decode_body(file.genesis)) {
     return make_error("{}: the record counts do not match the file size", path.string());
+  }
+  if (file.genesis.rule_version > get_newest_rule_version()) {
+    return make_error("{} has rule version {}, but this release supports only up to {}",
+                      path.string(), file.genesis.rule_version, get_newest_rule_version());
   }
   if (file.version == 3) {
     file.genesis.engine_count = static_cast<std::uint8_t>(engine_count);

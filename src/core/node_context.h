@@ -13,7 +13,7 @@ namespace kestrel {
 class VersionState;
 
 /// Returns the state of a process that has received no datagram.
-[[nodiscard]] std::shared_ptr<VersionState> make_version_state();
+[[nodiscard]] std::shared_ptr<VersionState> make_version_state(const Genesis& genesis);
 
 /// What the runtime gives each node. The referenced objects outlive the node.
 struct NodeContext {
@@ -23,7 +23,7 @@ struct NodeContext {
   const Genesis& genesis;
   Transport& transport;
   Metrics& metrics;
-  std::shared_ptr<VersionState> versions = make_version_state();  // Shared with `transport`.
+  std::shared_ptr<VersionState> versions = make_version_state(genesis);  // Shared with `transport`.
 };
 
 }  // namespace kestrel

@@ -13,6 +13,7 @@
 #include "core/money.h"
 #include "core/order.h"
 #include "core/padded_text.h"
+#include "core/rule_version.h"
 
 namespace kestrel {
 
@@ -177,6 +178,9 @@ struct Genesis {
   std::vector<std::uint8_t> empty_ancestor_generations;
   /// The reference data that has no member here. Requires `first_counted_generation`.
   std::vector<GenesisEvent> reference_events;
+  /// Active from the generation's first log entry. A version after kRelease040 requires
+  /// `first_counted_generation`.
+  RuleVersion rule_version = kCurrentRuleVersion;
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };

@@ -13,9 +13,10 @@ enum class RuleVersion : std::uint8_t {
   kEntryStamps,  // An engine's output for a gateway starts with an EntryStamp.
   kViewGaps,     // A view's first entry calls Application::on_view_started.
   kRelease040,   // See src/wire/README.md.
+  kRelease041,
 };
 
-inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kRelease040;
+inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kRelease041;
 /// Every release with this kProtocolVersion can run under it. Earlier rules only replay.
 inline constexpr RuleVersion kOldestRuleVersion = RuleVersion::kRelease040;
 

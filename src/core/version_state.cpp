@@ -14,7 +14,12 @@ void raise_to(std::atomic<RuleVersion>& variable, RuleVersion version) {
 
 }  // namespace
 
-std::shared_ptr<VersionState> make_version_state() { return std::make_shared<VersionState>(); }
+std::shared_ptr<VersionState> make_version_state(const Genesis& genesis) {
+  auto versions = std::make_shared<VersionState>();
+  KESTREL_ASSERT(versions->observe_version(genesis.rule_version),
+                 "the genesis has the unknown rule version {}", genesis.rule_version);
+  return versions;
+}
 
 bool VersionState::raise_version(RuleVersion version) {
   raise_to(version <= newest_ ? active_ : required_, version);

@@ -12,7 +12,8 @@ namespace kestrel {
 
 /// One process's knowledge of the cluster's RuleVersion.
 ///
-/// The active version first rises when a sequencer replica applies the entry that activates it.
+/// A node starts with the version of its genesis. The active version first rises above that when a
+/// sequencer replica applies the entry that activates it.
 /// Every datagram carries its sender's active version, and the transport observes that before it
 /// delivers the datagram. So no node gets input of a version that it does not know to be active.
 class VersionState {

@@ -102,3 +102,28 @@ def test_old_release_stops_after_the_activation_and_loses_nothing(cluster):
 def test_status_of_a_stopped_node_has_no_versions(init_cluster):
     nodes = json.loads(init_cluster().run_command("status", "--json"))["nodes"]
     assert {node["rule_versions"] for node in nodes} == {None}
+
+
+def test_new_cluster_starts_with_the_newest_rule_version_while_a_node_is_down(init_cluster):
+    cluster = init_cluster()
+    cluster.run_command("up", *(name for name in cluster.nodes if name != "gateway-1"))
+    assert fetch_versions(cluster, "active") == fetch_versions(cluster, "newest")
+
+
+@pytest.mark.xfail(reason="a new generation always starts with the current rule version")
+def test_new_generation_keeps_the_rule_version(start_exchange):
+    cluster = start_exchange("max_rule_version=3")
+
+    def restart_in_new_generation():
+        cluster.run_command("down")
+        set_max_rule_version(cluster, 3)  # So only the genesis can activate a later version.
+        cluster.run_command("new-generation", "--accept-data-loss")
+        cluster.start_nodes()
+
+    restart_in_new_generation()
+    assert fetch_versions(cluster, "active") == {3}
+    newest_version, = fetch_versions(cluster, "newest")
+    set_max_rule_version(cluster, 255)
+    wait_for_activation(cluster, newest_version)
+    restart_in_new_generation()
+    assert fetch_versions(cluster, "active") == {newest_version}

@@ -43,6 +43,8 @@ void Host::start_with_genesis(const Genesis& genesis) {
                                .transport = *this,
                                .metrics = *metrics_,
                                .versions = std::make_shared<VersionState>(release_)});
+  KESTREL_ASSERT(context_->versions->observe_version(genesis.rule_version),
+                 "the release of {} is older than its genesis", get_name());
   context_->versions->set_config(network_.list_node_ids(), release_);
   node_ = factory_(*this, *context_);
 }

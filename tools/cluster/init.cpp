@@ -43,8 +43,10 @@ Result<Deployment> init_cluster(const fs::path& directory, const ClusterOptions&
   deployment->cluster_key = generate_secret_key();
   deployment->cluster.password_key = generate_secret_key();
   deployment->admin_token = fmt::format("{:02x}", fmt::join(generate_secret_key(), ""));
-  const auto data = build_initial_data(*profile, options, deployment->cluster.password_key);
+  auto data = build_initial_data(*profile, options, deployment->cluster.password_key);
   KESTREL_RETURN_IF_ERROR(data);
+  data->genesis.rule_version =
+      std::min(get_newest_rule_version(), RuleVersion{deployment->max_rule_version});
 
   KESTREL_RETURN_IF_ERROR(prepare_directory(*deployment));
   KESTREL_RETURN_IF_ERROR(write_genesis(directory / deployment->genesis_path, data->genesis));

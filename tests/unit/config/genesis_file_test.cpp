@@ -75,6 +75,18 @@ TEST_F(GenesisFileTest, PreservesReferenceEvents) {
   EXPECT_EQ(load_genesis(path_, 3).value().reference_events, genesis.reference_events);
 }
 
+TEST_F(GenesisFileTest, PreservesTheRuleVersionAndRefusesAnUnknownOne) {
+  Genesis genesis = genesis_;
+  for (const RuleVersion version : {RuleVersion::kRelease040, kCurrentRuleVersion}) {
+    genesis.rule_version = version;
+    ASSERT_TRUE(write_genesis(path_, genesis));
+    EXPECT_EQ(load_genesis(path_, 3).value().rule_version, version);
+  }
+  genesis.rule_version = RuleVersion{99};
+  ASSERT_TRUE(write_genesis(path_, genesis));
+  EXPECT_THAT(load_genesis(path_, 3).error().message, testing::HasSubstr("has rule version 99"));
+}
+
 TEST_F(GenesisFileTest, AcceptsAddedEnginesAndRefusesRemovedOnes) {
   EXPECT_EQ(load_genesis(path_, 4).value().engine_count, 3);
   EXPECT_EQ(load_genesis(path_, 4).value().id, load_genesis(path_, 3).value().id);
