@@ -1,5 +1,6 @@
 #include "admin/admin_node.h"
 
+#include "channel/time_reply_sender.h"
 #include "wire/event_definitions.h"
 
 #include <xxhash.h>
@@ -13,6 +14,7 @@ AdminNode::AdminNode(const NodeContext& context)
     : engine_count_{static_cast<std::uint8_t>(context.config.engine_count)},
       metrics_{context.metrics},
       channel_{context, make_sequencer_node()},
+      last_time_tag_{context.nonce},
       request_count_{
           metrics_.add_counter("admin_requests_total", "Requests sent to the sequencer")},
       refusal_count_{
@@ -83,7 +85,13 @@ std::span<const ImportFinding> AdminNode::get_findings(RequestId request_id) con
 }
 
 void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
-  if (datagram.kind != MessageKind::kChannel || datagram.source.role != Role::kSequencer) {
+  if (datagram.source.role != Role::kSequencer) {
+    return;
+  }
+  if (datagram.kind == kActionTimeReplyKind && datagram.payload.size() == sizeof(ActionTimeReply)) {
+    on_time_reply(load_value<ActionTimeReply>(datagram.payload));
+  }
+  if (datagram.kind != MessageKind::kChannel) {
     return;
   }
   auto delivery = channel_.on_datagram(datagram, now.monotonic);
@@ -148,10 +156,13 @@ void AdminNode::on_message(Bytes message) {
       entry->second.findings.push_back(finding);
     }
   } else if (get_message_type(message) == MessageType::kActionTimeReply) {
-    const auto reply = load_value<ActionTimeReply>(message);
-    if (const auto entry = time_handlers_.extract(reply.tag)) {
-      entry.mapped()(reply.time);
-    }
+    on_time_reply(load_value<ActionTimeReply>(message));
+  }
+}
+
+void AdminNode::on_time_reply(const ActionTimeReply& reply) {
+  if (const auto entry = time_handlers_.extract(reply.tag)) {
+    entry.mapped()(reply.time);
   }
 }
 

@@ -73,6 +73,7 @@ class AdminNode final : public Node {
   [[nodiscard]] bool has_capacity(const AdminRequest& request) const;
   void send_batch(const RequestKey& key, std::span<const AdminRequest> batch);
   void on_message(Bytes message);
+  void on_time_reply(const ActionTimeReply& reply);
   void record_reply(const AdminReply& reply);
   void answer_attempts(PendingRequest& request, const AdminReply& reply);
   void fail_request(RequestId request_id);
@@ -85,7 +86,7 @@ class AdminNode final : public Node {
   std::map<RequestId, PendingRequest> pending_requests_;
   std::size_t uncommitted_count_ = 0;                   // Of `pending_requests_`.
   std::map<std::uint64_t, TimeHandler> time_handlers_;  // By ActionTimeRequest::tag.
-  std::uint64_t last_time_tag_ = 0;
+  std::uint64_t last_time_tag_;  // Starts at random, because a reply can outlive its process.
   Metric& request_count_;
   Metric& refusal_count_;
   Metric& reset_count_;

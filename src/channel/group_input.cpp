@@ -55,7 +55,13 @@ void GroupInput::on_probe(const Segment& segment, ClockReading now) {
   peer.on_contact();
   flush_channel(peer.channel, now.monotonic);
   // Without an answer, the peer repeats the probe.
-  if (peer.is_session_ending || !propose_confirmation(peer, probe.confirmation, now)) {
+  if (peer.is_session_ending) {
+    return;
+  }
+  if (!propose_confirmation(peer, probe.confirmation, now)) {
+    // The peer has made progress, which only this leader has failed to record.
+    peer.stalled_duration = {};
+    peer.input.stalled_duration = {};
     return;
   }
   if (probe.confirmation.session == peer.session) {
@@ -263,8 +269,12 @@ Duration GroupInput::measure_connected_time() {
 
 void GroupInput::check_client(Peer& peer, Duration elapsed, ClockReading now) {
   const MessageQueue& queue = peer.channel.state.outbound;
-  const bool is_behind =
-      peer.confirmation && peer.confirmation->received_count < queue.get_end_count();
+  // The responder withholds an admin node's output until the sync.
+  const bool is_withheld =
+      peer.channel.peer.role == Role::kAdmin &&
+      host_.replica.get_synced_index() < host_.replica.get_log().get_requested_sync_index();
+  const bool is_behind = peer.confirmation && !is_withheld &&
+                         peer.confirmation->received_count < queue.get_end_count();
   peer.silent_duration += elapsed;
   peer.stalled_duration = is_behind ? peer.stalled_duration + elapsed : 0s;
   // A client that receives no ack never resends what was lost, but may have confirmed all output.

@@ -38,7 +38,7 @@ bool GroupOutput::flush_channel(const Channel& channel, MonotonicTime now) {
   const bool is_flushed = peer.sender.send_messages(state.is_peer_checked ? count : 0, now);
   peer.sender.run_timers(0, host_.get_position(channel), now);
   peer.deadline = peer.sender.get_deadline();
-  if (peer.synced_count < peer.syncing_count) [[unlikely]] {
+  if (!peer.awaited_syncs.empty()) [[unlikely]] {
     peer.deadline = std::min(peer.deadline, now + kSyncPollInterval);
   }
   deadline_ = std::min(deadline_, peer.deadline);
@@ -62,17 +62,15 @@ std::uint64_t GroupOutput::update_synced_count(Peer& peer, const ChannelState& s
   if (peer.session != state.session) {
     peer.session = state.session;
     peer.synced_count = 0;
-    peer.syncing_count = 0;
+    peer.awaited_syncs.clear();
   }
-  while (peer.synced_count < state.outbound.get_end_count()) {
-    if (peer.synced_count == peer.syncing_count) {
-      peer.syncing_count = state.outbound.get_end_count();
-      peer.sync_index = host_.replica.request_sync();
-    }
-    if (host_.replica.get_synced_index() < peer.sync_index) {
-      break;
-    }
-    peer.synced_count = peer.syncing_count;
+  auto& syncs = peer.awaited_syncs;
+  if (state.outbound.get_end_count() > (syncs.empty() ? peer.synced_count : syncs.back().count)) {
+    syncs.push_back({state.outbound.get_end_count(), host_.replica.request_sync()});
+  }
+  for (; !syncs.empty() && syncs.front().index <= host_.replica.get_synced_index();
+       syncs.pop_front()) {
+    peer.synced_count = syncs.front().count;
   }
   return peer.synced_count;
 }

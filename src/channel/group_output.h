@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 
 #include "channel/channel_sender.h"
 #include "channel/host_context.h"
@@ -27,17 +28,22 @@ class GroupOutput {
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
 
  private:
+  /// The first `count` messages need the log synced through `index`.
+  struct AwaitedSync {
+    std::uint64_t count = 0;
+    std::uint64_t index = 0;
+  };
+
   struct Peer {
     Peer(HostContext& host, const Channel& channel)
         : sender{host.node, host.router, channel.peer, channel.state} {}
 
     ChannelSender sender;
     MonotonicTime deadline = MonotonicTime::max();
-    // For an admin node. The first `syncing_count` messages need the log synced to `sync_index`.
+    // For an admin node.
     std::uint32_t session = 0;
     std::uint64_t synced_count = 0;
-    std::uint64_t syncing_count = 0;
-    std::uint64_t sync_index = 0;
+    std::deque<AwaitedSync> awaited_syncs;  // At most one for each queued message.
   };
 
   void mark_due_channels(MonotonicTime now);

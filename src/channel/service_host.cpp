@@ -33,6 +33,9 @@ void ServiceHost::on_flush(ClockReading now) {
     update_commit_time(now);
     host_.channels.drain_dirty_channels([&](Channel& channel) {
       channel.state.outbound.stamp_messages(commit_time_);
+      if (channel.peer.role == Role::kAdmin) [[unlikely]] {
+        time_replies_.flush_channel(channel, replica_.is_serving());
+      }
       const bool is_flushed = !output_ || output_->flush_channel(channel, now.monotonic);
       if (input != nullptr) {
         input->flush_channel(channel, now.monotonic);

@@ -6,6 +6,7 @@
 #include "channel/group_input.h"
 #include "channel/group_output.h"
 #include "channel/service_machine.h"
+#include "channel/time_reply_sender.h"
 #include "core/node.h"
 
 namespace kestrel {
@@ -48,6 +49,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   HostContext host_;
   std::optional<GroupInput> input_;  // Lasts for its view, because it knows what is proposed.
   std::optional<GroupOutput> output_;
+  TimeReplySender time_replies_{host_.node.transport};
   EntryTime entry_time_;  // Of the newest applied command.
   WallTime commit_time_;
   std::function<ClockReading()> read_clock_;

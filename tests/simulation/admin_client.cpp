@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "channel/time_reply_sender.h"
 #include "sequencer/admin_validation.h"
 #include "wire/event_definitions.h"
 
@@ -71,6 +72,9 @@ class AdminClient::AdminNode final : public Node {
   }
 
   void on_datagram(const Datagram& datagram, ClockReading now) override {
+    if (datagram.kind == kActionTimeReplyKind) {
+      return client_.on_time_reply(load_value<ActionTimeReply>(datagram.payload));
+    }
     ChannelClient::Delivery delivery = channel_.on_datagram(datagram, now.monotonic);
     if (delivery.is_reset) {
       client_.resend_unanswered_requests();

@@ -1,0 +1,54 @@
+"""Tests that controls take effect while disks do not keep up."""
+
+import contextlib
+
+import pytest
+
+from kestrel_client import Accepted, Canceled, RejectReason
+from support.session import open_session
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_exchange):
+    return start_exchange()
+
+
+@contextlib.contextmanager
+def stall_disks(nodes):
+    def request_stall(milliseconds):
+        for node in nodes:
+            assert node.send_request("POST", "/internal/v1/disk-stall", str(milliseconds))[0] == 200
+
+    request_stall(600_000)
+    try:
+        yield
+    finally:
+        request_stall(1)
+
+
+def wait_for_reject(session, reason):
+    def is_rejected():
+        session.send_order(2, time_in_force="3")
+        report = session.receive_report()
+        if isinstance(report, Accepted):
+            session.expect_report(Canceled)
+        return getattr(report, "reason", None) == reason
+
+    wait_until(is_rejected, reason.name)
+
+
+def test_controls_take_effect_while_their_confirmations_wait_for_a_sync(cluster, desk):
+    killed_session, limited_session, session = (open_session(cluster, index) for index in (1, 2, 3))
+    killed_session.enter_order(1)
+    with stall_disks(cluster.get_nodes("sequencer")):
+        commands = [desk.start_command("account kill 1")]
+        killed_session.expect_report(Canceled)
+        commands.append(desk.start_command("account set-limits 2 --max-order-quantity 1"))
+        wait_for_reject(limited_session, RejectReason.ORDER_QUANTITY_LIMIT)
+        commands.append(desk.start_command("market halt"))
+        wait_for_reject(session, RejectReason.HALTED)
+        assert [command.poll() for command in commands] == [None] * 3
+    for command in commands:
+        command.communicate()
+        assert command.returncode == 0

@@ -1,0 +1,94 @@
+#include <gtest/gtest.h>
+
+#include "test_network.h"
+
+namespace kestrel {
+namespace {
+
+constexpr NodeId kAdmin{Role::kAdmin};
+
+class SlowDiskTest : public testing::Test {
+ protected:
+  void start_groups() {
+    network_.start_group(kSequencer);
+    network_.start_group(kEngine);
+  }
+
+  TestClient& connect_client(NodeId node_id, NodeId group) {
+    TestClient& client = network_.add_client(node_id, group);
+    EXPECT_TRUE(network_.run_until([&] { return client.channel->is_open(); }, 2s));
+    network_.run_for(300ms);
+    return client;
+  }
+
+  void set_disks_stalled(NodeId group, bool is_stalled) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      network_.disks[get_replica(group, index)].set_manual_completion(is_stalled);
+    }
+  }
+
+  /// Ends the write that each replica of `group` has in progress.
+  void complete_writes(NodeId group) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      network_.disks[get_replica(group, index)].complete_all_operations();
+    }
+  }
+
+  TestNetwork network_;
+};
+
+TEST_F(SlowDiskTest, AdminRepliesWaitForTwoSyncsAtMostAndTheirChannelStaysOpen) {
+  network_.config.channel.timeout = 500ms;
+  start_groups();
+  TestClient& admin = connect_client(kAdmin, kSequencer);
+  set_disks_stalled(kSequencer, true);
+  for (int count = 0; count < 3; ++count) {
+    admin.channel->send_message(AcquireRequest{});
+    network_.run_for(1s);
+  }
+  EXPECT_TRUE(admin.replies.empty());
+  complete_writes(kSequencer);
+  network_.run_for(1s);
+  admin.channel->send_message(AcquireRequest{});
+  network_.run_for(1s);
+  complete_writes(kSequencer);
+  network_.run_for(1s);
+  EXPECT_EQ(admin.replies.size(), 3U);
+  EXPECT_EQ(admin.reset_count, 0);
+}
+
+TEST_F(SlowDiskTest, FullRingDoesNotCloseAClientThatConfirmsItsOutput) {
+  network_.config.replication.durability = Durability::kFsync;
+  network_.config.replication.segment_bytes = 64 << 10;
+  network_.config.channel.timeout = 500ms;
+  network_.config.channel.window_bytes = 1 << 20;
+  start_groups();
+  TestClient& client = connect_client(kGateway, kEngine);
+  TestClient& flooder = connect_client(make_gateway_node(GatewayId{4}), kEngine);
+  const auto drop_probes = [](NodeId source, const RecordedDatagram& datagram) {
+    const bool is_dropped =
+        source == kGateway && load_value<SegmentType>(datagram.payload) == SegmentType::kProbe;
+    return std::vector<Duration>(is_dropped ? 0 : 1);
+  };
+  network_.filter = drop_probes;
+  client.channel->send_message(AcquireRequest{});
+  ASSERT_TRUE(network_.run_until([&] { return !client.replies.empty(); }, 50ms));
+  set_disks_stalled(kEngine, true);
+  for (int count = 0; count < 50'000; ++count) {
+    flooder.channel->send_message(AcquireRequest{});
+  }
+  network_.run_for(50ms);
+  network_.filter = {};
+  network_.run_for(2s);
+  ASSERT_GT(
+      network_.get_leader(kEngine).harness.metrics.get_value("replication_append_stalls_total"), 0);
+  network_.filter = drop_probes;  // The leader's tick precedes the next probe.
+  set_disks_stalled(kEngine, false);
+  network_.run_for(200ms);
+  network_.filter = {};
+  network_.run_for(1s);
+  EXPECT_EQ(client.reset_count, 0);
+}
+
+}  // namespace
+}  // namespace kestrel
