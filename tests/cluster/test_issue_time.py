@@ -84,3 +84,16 @@ def test_admin_node_on_a_slow_link_does_not_undo_a_later_kill(cluster):
         assert json.loads(reply.result()[1]).get("code") == "superseded"
     assert desk.fetch_json("account show 1")["killed"]
     desk.run_command(f"account reinstate 1 --url http://{first.http_address}")
+
+
+def test_every_action_accepts_an_issue_time(cluster, desk):
+    issue_time = desk.fetch_json("action time")["issue_time"]
+    for index, (path, values) in enumerate([
+            ("account/withdraw", {"account_id": 1, "amount": "5"}),
+            ("account/cancel-orders", {"account_id": 1}),
+            ("account/kill", {"account_id": 1}),
+            ("firm/kill", {"name": "default"})]):
+        body = values | {"request_id": f"action-{index}", "issue_time": issue_time}
+        status, text = cluster.nodes["admin-0"].send_request("POST", f"/api/v1/{path}",
+                                                             json.dumps(body))
+        assert status == 200, text

@@ -463,8 +463,6 @@ void add_common_parameters(Endpoint& endpoint) {
     parameters.push_back(
         {"operator", std::string{}, "Name for the audit record, with admin_token"});
     parameters.push_back({"reason", std::string{}, "Comment for the audit record"});
-  }
-  if (endpoint.is_ordered(std::ranges::count(parameters, "update", &Parameter::name) > 0)) {
     parameters.push_back({"issue_time", std::string{},
                           "From `action time`: refuse if a later action has changed the setting"});
   }
