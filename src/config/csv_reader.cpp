@@ -277,6 +277,10 @@ class CsvReader {
   }
 
   Result<> read_data(Cells cells) {
+    if (++data_row_count_ > source_.max_row_count) {
+      return make_row_error(
+          fmt::format("the limit is {} rows; split the file", source_.max_row_count));
+    }
     Result<> result = read_cells(cells);
     if (result || has_invalid_header_ || !source_.on_invalid_row) {
       return result;
@@ -389,6 +393,7 @@ class CsvReader {
   std::size_t header_width_ = 0;  // Without the empty cells at its end.
   std::size_t header_cell_count_ = 0;
   std::size_t required_cell_count_ = 0;  // Through the last required column.
+  std::uint64_t data_row_count_ = 0;
   bool has_invalid_header_ = false;      // A data row has shown that.
   Result<> result_;
 };

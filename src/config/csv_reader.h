@@ -84,6 +84,8 @@ struct CsvSource {
       on_ignored_columns = warn_of_ignored_columns;
   /// If set, gets the error of each invalid data row, and the reading continues.
   std::function<void(std::uint64_t row_number, Error)> on_invalid_row;
+  /// A file with more data rows, valid or not, is refused without reading the others.
+  std::uint64_t max_row_count = UINT64_MAX;
 };
 
 using CsvRowHandler = std::function<Result<>(const CsvRow&)>;

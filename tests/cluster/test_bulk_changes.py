@@ -268,3 +268,19 @@ def test_deleted_login_loses_its_session_also_at_a_paused_gateway(cluster, desk)
         desk.expect_refusal("unknown_login", f"login {command}")
     desk.expect_refusal("already_exists", "login create U00001 2")
     assert desk.fetch_json("login list --account-id 1")["logins"] == []
+
+
+def test_import_stops_reading_invalid_rows_at_the_limit(desk, write_file):
+    path = write_file("account_id,balance\n" + "x\n" * 500_000)
+    assert desk.expect_refusal("invalid_argument", "account import", path).endswith(
+        "row 400002: the limit is 400000 rows; split the file")
+
+
+def test_set_firm_follows_a_long_chain_of_logins(desk, write_file):
+    """One pass over all logins for each link would exceed the command's timeout."""
+    account_ids = range(1000, 31_000)
+    rows = "".join(f"{index},1,L{index:05} L{index + 1:05}\n" for index in account_ids)
+    desk.run_command("account import", write_file("account_id,balance,logins\n" + rows))
+    desk.run_command("firm create NORTH")
+    desk.run_command("account set-firm", account_ids[-1], "NORTH")
+    assert list(export_rows(desk, "--firm", "NORTH")) == list(account_ids)

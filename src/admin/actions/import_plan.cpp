@@ -130,6 +130,7 @@ ApiResult<> ImportPlan::add_passwords(Call& call, Json& result) const {
 
 ApiResult<> ImportPlan::read_rows(const Call& call) {
   CsvSource source{file_name_, call.get_body()};
+  source.max_row_count = kMaxAdminBatchSize;  // Each row is at least one request.
   source.on_ignored_columns = [this](std::string_view, std::span<const std::string> headers) {
     ignored_headers_.assign(headers.begin(), headers.end());
   };
