@@ -9,8 +9,8 @@ namespace kestrel {
 
 void TimeReplySender::flush_channel(const Channel& channel, bool is_serving) {
   const MessageQueue& queue = channel.state.outbound;
-  const Progress previous = std::exchange(peers_.get_value(channel.peer),
-                                          {channel.state.session, queue.get_end_count()});
+  const Progress previous =
+      std::exchange(peers_.get_value(channel.peer), {channel.state.session, queue.get_end_count()});
   if (!is_serving) {
     return;
   }

@@ -394,7 +394,7 @@ class CsvReader {
   std::size_t header_cell_count_ = 0;
   std::size_t required_cell_count_ = 0;  // Through the last required column.
   std::uint64_t data_row_count_ = 0;
-  bool has_invalid_header_ = false;      // A data row has shown that.
+  bool has_invalid_header_ = false;  // A data row has shown that.
   Result<> result_;
 };
 
