@@ -41,13 +41,14 @@ Duration compute_call_extension(Duration duration, LogTime log_time) {
 }
 
 Auctioneer::Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
-                       AuctionBook& book, CrossExecutor& crosses, Matcher& matcher,
+                       AuctionBook& book, CrossExecutor& crosses, BookJobs& jobs, Matcher& matcher,
                        FeedWriter& feed, ChannelTable& channels, StepQueue& steps,
                        const EntryTime& time)
     : market_{market},
       statuses_{statuses},
       book_{book},
       crosses_{crosses},
+      jobs_{jobs},
       matcher_{matcher},
       feed_{feed},
       channels_{channels},
@@ -100,11 +101,13 @@ void Auctioneer::end_call(InstrumentId instrument_id) {
     status.phase = TradingPhase::kCrossing;
     statuses_.set_status(status);
     set_due_time(instrument_id, time_.wall);
+    min_cross_time_ = {};
   }
 }
 
 void Auctioneer::refresh_instrument(InstrumentId instrument_id) {
   statuses_.refresh_status(instrument_id);
+  update_halted_cross(instrument_id);
   if (statuses_.get_status(instrument_id).phase == TradingPhase::kCall) {
     calls_.try_emplace(instrument_id);  // A call of an earlier generation has only its status.
     book_.start_count(instrument_id);
@@ -148,22 +151,28 @@ void Auctioneer::start_day() {
   }
 }
 
-bool Auctioneer::has_due_cross() const {
-  return std::ranges::any_of(calls_, [this](const auto& entry) {
-    return entry.second.end_time <= time_.wall ||
-           statuses_.get_status(entry.first).phase == TradingPhase::kCrossing;
-  });
+bool Auctioneer::must_finish_jobs() {
+  if (jobs_.is_empty() || min_cross_time_ > time_.wall) {
+    return false;
+  }
+  min_cross_time_ = WallTime::max();
+  for (const auto& [instrument_id, call] : calls_) {
+    min_cross_time_ = std::min(min_cross_time_, is_crossing(instrument_id) ? WallTime{} : call.end_time);
+  }
+  return min_cross_time_ <= time_.wall;
 }
 
-bool Auctioneer::has_halted_cross() const {
-  return std::ranges::any_of(calls_, [this](const auto& entry) {
-    return statuses_.get_status(entry.first).phase == TradingPhase::kCrossing &&
-           statuses_.has_halt(entry.first);
+void Auctioneer::finish_jobs_before_cross() {
+  steps_.add_action([this] {
+    if (must_finish_jobs()) {
+      jobs_.finish_all_jobs();
+    }
   });
 }
 
 void Auctioneer::run_due_work() {
-  steps_.add_step([this, unit_count = kUnitsPerEntry]() mutable {
+  finish_jobs_before_cross();
+  steps_.add_step([this, unit_count = units_per_entry_]() mutable {
     for (const int end = std::max(unit_count - kUnitsPerStep, 0); unit_count > end;) {
       if (schedule_.empty() || schedule_.begin()->first > time_.wall) {
         update_timer();
@@ -187,12 +196,14 @@ void Auctioneer::run_due_work() {
 }
 
 void Auctioneer::finish_crosses(const TradingScope& scope) {
-  if (calls_.empty()) {
-    return;
-  }
-  for (const InstrumentId instrument_id : statuses_.list_instruments(scope)) {
-    if (statuses_.get_status(instrument_id).phase == TradingPhase::kCrossing) {
-      steps_.add_step([this, instrument_id] {
+  const auto [begin, end] = scope.is_market() ? std::pair{calls_.begin(), calls_.end()}
+                                              : calls_.equal_range(scope.instrument_id);
+  for (auto entry = begin; entry != end; ++entry) {
+    if (is_crossing(entry->first)) {
+      if (rule_version_ >= RuleVersion::kRelease041) {
+        finish_jobs_before_cross();
+      }
+      steps_.add_step([this, instrument_id = entry->first] {
         advance_call(instrument_id);
         update_timer();
         return !calls_.contains(instrument_id);
@@ -204,6 +215,7 @@ void Auctioneer::finish_crosses(const TradingScope& scope) {
 void Auctioneer::clear() {
   calls_.clear();
   schedule_.clear();
+  halted_crosses_.clear();
   update_timer();
 }
 
@@ -213,9 +225,12 @@ void Auctioneer::save_state(CheckpointWriter& checkpoint) const {
 
 void Auctioneer::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, calls_, timer_time_);
+  min_cross_time_ = {};
   schedule_.clear();
+  halted_crosses_.clear();
   for (const auto& [instrument_id, call] : calls_) {
     schedule_.emplace(call.due_time, instrument_id);
+    update_halted_cross(instrument_id);
   }
   channels_.set_timer(timer_time_);
 }
@@ -237,6 +252,7 @@ void Auctioneer::schedule_call(InstrumentId instrument_id) {
   }
   if (call.duration > Duration{} && call.end_time == WallTime::max()) {
     call.end_time = time_.wall + call.duration + compute_call_extension(call.duration, time_.log);
+    min_cross_time_ = std::min(min_cross_time_, call.end_time);
   }
   set_due_time(instrument_id, book_.is_counted(instrument_id)
                                   ? std::min(call.end_time, call.imbalance_time)
@@ -250,6 +266,14 @@ void Auctioneer::update_timer() {
   channels_.set_timer(timer_time_);
 }
 
+void Auctioneer::update_halted_cross(InstrumentId instrument_id) {
+  if (is_crossing(instrument_id) && statuses_.has_halt(instrument_id)) {
+    halted_crosses_.insert(instrument_id);
+  } else {
+    halted_crosses_.erase(instrument_id);
+  }
+}
+
 int Auctioneer::advance_call(InstrumentId instrument_id) {
   if (crosses_.has_cross(instrument_id)) {
     if (!crosses_.advance_cross(instrument_id)) {
@@ -260,7 +284,7 @@ int Auctioneer::advance_call(InstrumentId instrument_id) {
   if (book_.count_next_order(instrument_id)) {
     return 1;
   }
-  if (statuses_.get_status(instrument_id).phase == TradingPhase::kCrossing) {
+  if (is_crossing(instrument_id)) {
     return start_cross(instrument_id);
   }
   Call& call = calls_.at(instrument_id);
@@ -307,6 +331,8 @@ int Auctioneer::publish_imbalance(InstrumentId instrument_id) {
 }
 
 int Auctioneer::start_cross(InstrumentId instrument_id) {
+  KESTREL_ASSERT(jobs_.is_empty() || rule_version_ < RuleVersion::kRelease041,
+                 "the cross of instrument {} precedes a job", instrument_id);
   const CrossType cross = statuses_.get_status(instrument_id).cross;
   const CrossPlan plan = plan_cross(instrument_id, list_lanes(cross));
   Call& call = calls_.at(instrument_id);
@@ -341,6 +367,7 @@ void Auctioneer::complete_cross(InstrumentId instrument_id) {
   status.auction_price = call.price;
   ++status.auction_count;
   statuses_.set_status(status);
+  update_halted_cross(instrument_id);
   auction_count_.add();
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "engine/cross_executor.h"
+#include "engine/book_jobs.h"
 #include "engine/status_table.h"
 
 namespace kestrel {
@@ -16,6 +16,9 @@ namespace kestrel {
 ///
 /// A log entry does a bounded amount of this work. The leader logs a timer entry whenever more is
 /// due, so every replica does the same work at the same position.
+///
+/// A cross reads and frees orders without settling their jobs. So this class finishes all BookJobs
+/// before it starts one, whichever command has led there.
 class Auctioneer {
  public:
   /// A unit is one order, one match, or kLevelsPerUnit prices. The value decides replicated
@@ -23,8 +26,12 @@ class Auctioneer {
   static constexpr int kUnitsPerEntry = 512;
 
   Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
-             AuctionBook& book, CrossExecutor& crosses, Matcher& matcher, FeedWriter& feed,
-             ChannelTable& channels, StepQueue& steps, const EntryTime& time);
+             AuctionBook& book, CrossExecutor& crosses, BookJobs& jobs, Matcher& matcher,
+             FeedWriter& feed, ChannelTable& channels, StepQueue& steps, const EntryTime& time);
+
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
+  /// For tests. Every replica of the log needs the same value.
+  void set_units_per_entry(int unit_count) { units_per_entry_ = unit_count; }
 
   /// Starts a call, or changes the one in progress. With a `duration` of 0, it lasts until
   /// end_call. The instrument is not crossing.
@@ -42,10 +49,10 @@ class Auctioneer {
   void close_instrument(InstrumentId instrument_id);
   void start_day();
 
-  /// Returns whether run_due_work may start a cross.
-  [[nodiscard]] bool has_due_cross() const;
+  /// Returns whether a job exists, and a cross is due.
+  [[nodiscard]] bool must_finish_jobs();
   /// Returns whether a halt waits for an auction to finish.
-  [[nodiscard]] bool has_halted_cross() const;
+  [[nodiscard]] bool has_halted_cross() const { return !halted_crosses_.empty(); }
   /// Adds a step for one entry's share of the work that is due.
   void run_due_work();
   /// Adds steps that complete the auctions of `scope`, whatever their size.
@@ -70,9 +77,14 @@ class Auctioneer {
 
   void begin_call(InstrumentStatus status, Duration duration);
   [[nodiscard]] bool is_running(InstrumentId instrument_id) const;
+  [[nodiscard]] bool is_crossing(InstrumentId instrument_id) const {
+    return statuses_.get_status(instrument_id).phase == TradingPhase::kCrossing;
+  }
   void set_due_time(InstrumentId instrument_id, WallTime time);
   void schedule_call(InstrumentId instrument_id);
   void update_timer();
+  void update_halted_cross(InstrumentId instrument_id);
+  void finish_jobs_before_cross();
   /// Does the instrument's next work. Returns its number of units.
   int advance_call(InstrumentId instrument_id);
   [[nodiscard]] CrossPlan plan_cross(InstrumentId instrument_id,
@@ -85,6 +97,7 @@ class Auctioneer {
   StatusTable& statuses_;
   AuctionBook& book_;
   CrossExecutor& crosses_;
+  BookJobs& jobs_;
   Matcher& matcher_;
   FeedWriter& feed_;
   ChannelTable& channels_;
@@ -92,10 +105,14 @@ class Auctioneer {
   const EntryTime& time_;  // Of the log entry that is being applied.
   Metric& auction_count_;
   Metric& volatility_call_count_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
+  int units_per_entry_ = kUnitsPerEntry;
 
   std::map<InstrumentId, Call> calls_;
   WallTime timer_time_ = WallTime::max();
   std::set<std::pair<WallTime, InstrumentId>> schedule_;  // Derived: each call's `due_time`.
+  std::set<InstrumentId> halted_crosses_;  // Derived: those in the phase kCrossing with a halt.
+  WallTime min_cross_time_;  // Derived: no cross is due before it.
 };
 
 }  // namespace kestrel

@@ -86,6 +86,11 @@ void BookJobs::start_restatement(AccountIndex account_index) {
 void BookJobs::restate_order(OrderIndex index) {
   const Order& order = orders_.read_order(index);
   const EngineAccount& account = accounts_.read_account(order.account_index);
+  // Under kRelease040, a cross can free the slot at Queue::next_index. The restatement then visits
+  // the slots of other accounts, and a stored log must replay that output.
+  if (account.owner == kNoGateway) {
+    return;
+  }
   channels_.send_message(make_gateway_node(account.owner),
                          OpenOrder{.side = order.side,
                                    .instrument_id = order.instrument_id,
@@ -226,6 +231,7 @@ void BookJobs::Queue::load_state(Bytes& checkpoint) {
 }
 
 BookJobs::Queue& BookJobs::get_queue(AccountIndex account_index) {
+  KESTREL_ASSERT(crosses_.is_empty(), "account index {} gets a job during a cross", account_index);
   channels_.set_continuous_timer(true);
   return queues_[account_index];
 }

@@ -14,7 +14,7 @@ namespace kestrel {
 ///
 /// A job takes effect at the log position of its command: before anything else reads or changes an
 /// order, the caller *settles* it, which applies the account's jobs to that order out of turn. An
-/// account's jobs finish in order. No job exists during a cross.
+/// account's jobs finish in order. No job exists during a cross; see Auctioneer.
 class BookJobs {
  public:
   /// The size of a page, and of the largest book that needs no job. It decides replicated output,

@@ -30,7 +30,7 @@ class CrossExecutor {
   [[nodiscard]] bool is_unsettled(OrderIndex index) const {
     return !crosses_.empty() && get_due_quantity(index) > 0;
   }
-  /// These two only add steps.
+  /// These two only add steps. A reduction of one order can unsettle the others at its limit.
   void settle_order(OrderIndex index);
   void settle_account(AccountIndex account_index, std::function<bool(const Order&)> is_selected);
 

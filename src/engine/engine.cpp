@@ -54,8 +54,9 @@ bool may_change_books(EventType type) {
          type == EventType::kTradingAction;
 }
 
-bool reports_usage(EventType type) {
-  return type == EventType::kBalanceSet || type == EventType::kExposureModeSet;
+bool reports_usage(EventType type, RuleVersion version) {
+  return type == EventType::kBalanceSet || type == EventType::kExposureModeSet ||
+         (type == EventType::kTradeBroken && version >= RuleVersion::kRelease041);
 }
 
 void use_order_id(EngineAccount& account, OrderId order_id) {
@@ -87,7 +88,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       fence_count_{context.metrics.add_counter("engine_fences_total", "Fences committed")},
       open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")},
       statuses_{context, market_, last_trades_, feed_, channels},
-      auctioneer_{context,  market_, statuses_, book_,  crosses_,
+      auctioneer_{context,  market_, statuses_, book_,  crosses_, jobs_,
                   matcher_, feed_,   channels,  steps_, command_time_},
       jobs_{context.metrics,
             accounts_,
@@ -138,6 +139,7 @@ void Engine::set_rule_version(RuleVersion version) {
   rule_version_ = version;
   responses_.set_rule_version(version);
   jobs_.set_rule_version(version);
+  auctioneer_.set_rule_version(version);
   update_trade_day();
 }
 
@@ -169,9 +171,7 @@ void Engine::on_view_started(const ViewGap& gap) {
 void Engine::on_timer(EntryTime time) {
   command_time_ = time;
   feed_.set_time(time.wall);
-  if (!jobs_.is_empty() && auctioneer_.has_due_cross()) {
-    jobs_.finish_all_jobs();
-  } else {
+  if (!auctioneer_.must_finish_jobs()) {
     jobs_.run_page(time.log);
   }
   auctioneer_.run_due_work();
@@ -809,7 +809,7 @@ void Engine::on_command(const EngineCommand& command) {
   const StreamEvent& event = command.event;
   if (may_change_books(event.type) || event.type == EventType::kEngineSetChanged) {
     jobs_.finish_all_jobs();
-  } else if (reports_usage(event.type) &&
+  } else if (reports_usage(event.type, rule_version_) &&
              jobs_.has_cancels(accounts_.find_index(event.account_id))) {
     jobs_.finish_jobs(accounts_.find_index(event.account_id));
   }

@@ -64,6 +64,7 @@ class Engine : public Service {
   /// Affects no result. See StepQueue.
   void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
   void set_page_size(std::uint32_t page_size) { jobs_.set_page_size(page_size); }
+  void set_auction_units_per_entry(int unit_count) { auctioneer_.set_units_per_entry(unit_count); }
 
  private:
   /// The sender and the account of an admitted request.

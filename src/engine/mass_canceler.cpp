@@ -147,14 +147,22 @@ void MassCanceler::cancel_from_reference(AccountIndex account_index, std::uint64
   });
 }
 
+// Each cancel lowers the surplus of its cross, which can make the next order due. Settling that can
+// free any order of the list, but a free slot keeps its links until the next request.
 void MassCanceler::cancel_from_order(OrderIndex first_index, Filter filter, CancelReason reason) {
   if (first_index == kNoOrder) {
     return;
   }
   steps_.add_step([this, filter, reason, next_index = first_index]() mutable {
+    const Order& order = orders_.read_order(next_index);
+    const bool must_cancel = order.open_quantity > 0 && is_selected(order, filter);
+    if (must_cancel && crosses_.is_unsettled(next_index)) {
+      crosses_.settle_order(next_index);
+      return false;
+    }
     const OrderIndex index =
         std::exchange(next_index, orders_.get_node(next_index).account_links.next);
-    if (is_selected(orders_.read_order(index), filter)) {
+    if (must_cancel) {
       orders_.prefetch_order(next_index);
       orders_.prefetch_removal(orders_.get_node(next_index));
       cancel_order(index, reason);

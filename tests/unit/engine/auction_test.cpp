@@ -221,6 +221,56 @@ TEST_F(AuctionTest, MatchOutsideTheVolatilityBandStartsACallThatEndsByItself) {
   EXPECT_EQ(take_changes().size(), 2);
 }
 
+TEST_F(AuctionTest, MassCancelSettlesTheOrdersThatItsOwnCancelsMakeDue) {
+  engine_->set_auction_units_per_entry(1);
+  apply_action({kScope, kCall});
+  for (int count = 0; count < 3; ++count) {
+    enter_order(0, Side::kBuy, 10, 100);
+  }
+  enter_order(1, Side::kSell, 15, 100);
+  apply_action({kScope, kUncross});
+  ASSERT_THAT(take_changes(), IsEmpty());
+  apply_message(MassCancelRequest{.account_id = AccountId{0}, .epoch = kFirstEpoch});
+  EXPECT_THAT(take_changes(),
+              ElementsAre("canceled:U 0/1 10 released 1000", "executed@100 1/4 5 released 50",
+                          "executed@100 0/2 5 released 0", "canceled:U 0/2 5 released 500",
+                          "executed@100 1/4 10 released 100", "executed@100 0/3 10 released 0",
+                          "ignored 0/0 0 released 0"));
+}
+
+/// Account 0 has three buys, which is a large book, and a halt waits for their auction.
+class HaltedAuctionTest : public AuctionTest {
+ protected:
+  HaltedAuctionTest() {
+    engine_->set_auction_units_per_entry(1);
+    engine_->set_page_size(1);
+    for (int count = 0; count < 3; ++count) {
+      enter_order(0, Side::kBuy, 1, 100);
+    }
+    apply_action({kScope, kCall});
+    enter_order(1, Side::kSell, 1, 100);
+    apply_action({kScope, kUncross});
+    apply_action({kMarketScope, kHalt});
+  }
+
+  /// Returns the quantity of the auction.
+  std::uint64_t kill_other_account_after_mass_cancel() {
+    apply_message(MassCancelRequest{.account_id = AccountId{0}, .epoch = kFirstEpoch});
+    apply_event(EventType::kAccountKilled, EpochChange{Epoch{9}}, AccountId{3});
+    EXPECT_EQ(get_status().auction_count, 1);
+    return get_status().auction_quantity;
+  }
+};
+
+TEST_F(HaltedAuctionTest, KillCompletesItWithoutTheOrdersOfAPagedCancel) {
+  EXPECT_EQ(kill_other_account_after_mass_cancel(), 0);
+}
+
+TEST_F(HaltedAuctionTest, LogOfRelease040KeepsTheExecutionsOfAPagedCancel) {
+  engine_->set_rule_version(RuleVersion::kRelease040);
+  EXPECT_EQ(kill_other_account_after_mass_cancel(), 1);
+}
+
 /// An auction of several log entries, with other commands between them.
 class LargeAuctionTest : public AuctionTest, public testing::WithParamInterface<int> {
  protected:
