@@ -57,6 +57,8 @@ enum class SectionTag : std::uint32_t {
   kTradeBreaks = 151,         // Of the sequencer.
   kSequencedPrices = 160,     // Of the sequencer.
   kEngineSets = 161,          // Of the sequencer.
+  kPendingBands = 123,        // Of the sequencer.
+  kScanBudgets = 171,         // Of an engine.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -77,6 +79,8 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kTradeBreaks:
     case SectionTag::kSequencedPrices:
     case SectionTag::kEngineSets:
+    case SectionTag::kPendingBands:
+    case SectionTag::kScanBudgets:
     case SectionTag::kFeed:
     case SectionTag::kBookJobs:
     case SectionTag::kExchangeState:
