@@ -157,7 +157,8 @@ bool Auctioneer::must_finish_jobs() {
   }
   min_cross_time_ = WallTime::max();
   for (const auto& [instrument_id, call] : calls_) {
-    min_cross_time_ = std::min(min_cross_time_, is_crossing(instrument_id) ? WallTime{} : call.end_time);
+    min_cross_time_ =
+        std::min(min_cross_time_, is_crossing(instrument_id) ? WallTime{} : call.end_time);
   }
   return min_cross_time_ <= time_.wall;
 }

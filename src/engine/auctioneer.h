@@ -112,7 +112,7 @@ class Auctioneer {
   WallTime timer_time_ = WallTime::max();
   std::set<std::pair<WallTime, InstrumentId>> schedule_;  // Derived: each call's `due_time`.
   std::set<InstrumentId> halted_crosses_;  // Derived: those in the phase kCrossing with a halt.
-  WallTime min_cross_time_;  // Derived: no cross is due before it.
+  WallTime min_cross_time_;                // Derived: no cross is due before it.
 };
 
 }  // namespace kestrel

@@ -88,7 +88,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       fence_count_{context.metrics.add_counter("engine_fences_total", "Fences committed")},
       open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")},
       statuses_{context, market_, last_trades_, feed_, channels},
-      auctioneer_{context,  market_, statuses_, book_,  crosses_, jobs_,
+      auctioneer_{context,  market_, statuses_, book_,  crosses_,     jobs_,
                   matcher_, feed_,   channels,  steps_, command_time_},
       jobs_{context.metrics,
             accounts_,

@@ -16,7 +16,8 @@ constexpr Duration kDeliveryTimeout = 20s;  // Without progress.
 constexpr std::size_t kQuorumSize = kReplicaCount - 1;
 constexpr const char* kRemedy =
     "run `kestrel cluster up` on every host, and repeat the backup once the engine and the "
-    "sequencer have leaders; if the engine stays blocked, start a new generation first";
+    "sequencer have leaders; if the engine stays blocked or crashes again, start a new generation "
+    "first";
 
 bool is_replica_of(NodeId node_id, EngineId engine_id) {
   return node_id.role == Role::kEngine && node_id.index == to_underlying(engine_id);
@@ -102,19 +103,23 @@ LeaderlessEngine read_engine_logs(const LocalCluster& cluster, const Genesis& ge
   }
   LeaderlessEngine engine{engine_id};
   LogPosition replayed_position;
+  std::optional<Error> replay_error;  // Of the most recent log.
   for (const auto& [position, directory] : directories) {
-    if (const auto matches = find_unconfirmed_matches(deployment.cluster, genesis, directory,
-                                                      engine_id, bound.value_or(position).index)) {
+    const auto matches = find_unconfirmed_matches(deployment.cluster, genesis, directory, engine_id,
+                                                  bound.value_or(position).index);
+    if (matches) {
       engine.unconfirmed_matches = *matches;
       replayed_position = position;
       break;
     }
+    replay_error = replay_error.value_or(matches.error());
   }
   if (!bound) {
     engine.completeness = tl::unexpected{bound.error()};
   } else if (replayed_position < *bound) {
     engine.completeness =
-        make_error("no readable log file reaches view {} index {}", bound->view, bound->index);
+        make_error("no readable log file reaches view {} index {}{}", bound->view, bound->index,
+                   replay_error ? fmt::format(" ({})", replay_error->message) : "");
   }
   return engine;
 }

@@ -5,146 +5,16 @@
 #include <ranges>
 
 #include "admin/queries/trade_formatter.h"
-#include "channel/service_machine.h"
 #include "cluster/stored_replica.h"
 #include "engine/engine.h"
 #include "migrate/conversion.h"
+#include "recovery/engine_log.h"
 #include "replication/log_replay.h"
-#include "sequencer/replayed_sequencer.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/trade_journal_reader.h"
 
 namespace kestrel {
 namespace {
-
-/// A trade or a break, as the stream would have had it.
-struct Match {
-  MatchNumber match_number{};
-  InstrumentId instrument_id{};
-  std::array<StreamEvent, 2> events;
-};
-
-std::optional<Match> convert_message(Bytes message) {
-  if (get_message_type(message) == MessageType::kBreakReport) {
-    const auto report = load_value<BreakReport>(message);
-    return Match{report.break_number, report.order.instrument_id, report.make_events()};
-  }
-  if (get_message_type(message) != MessageType::kTrade) {
-    return std::nullopt;
-  }
-  const auto trade = load_value<Trade>(message);
-  const auto make_report = [&](const TradeParty& party, Side side, bool is_maker) {
-    return make_event(EventType::kTradeReport, party.account_id,
-                      TradeReport{.match_number = trade.match_number,
-                                  .time = trade.time,
-                                  .order_id = party.order_id,
-                                  .quantity = trade.quantity,
-                                  .price = trade.price,
-                                  .instrument_id = trade.instrument_id,
-                                  .side = side,
-                                  .liquidity = select_liquidity(trade.cross, is_maker)});
-  };
-  return Match{trade.match_number,
-               trade.instrument_id,
-               {make_report(trade.maker, trade.maker_side, /*is_maker=*/true),
-                make_report(trade.taker, trade.taker_side, /*is_maker=*/false)}};
-}
-
-/// Collects every trade that an engine has queued for the sequencer, in its checkpoint or later.
-class TradeRecorder final : public ServiceMachine {
- public:
-  TradeRecorder(const NodeContext& context, ChannelTable& channels, Engine& engine,
-                std::optional<std::uint64_t> received_count)
-      : ServiceMachine{context, channels, engine},
-        channel_{channels.get_channel(make_sequencer_node())},
-        received_count_{received_count} {}
-
-  /// A confirmation discards messages, so they are collected before each command.
-  Result<> apply_command(Command command, EntryTime time) override {
-    collect_trades();
-    return ServiceMachine::apply_command(command, time);
-  }
-
-  [[nodiscard]] std::vector<Match> take_trades() {
-    collect_trades();
-    return std::move(trades_);
-  }
-
-  /// Follows take_trades. Returns the last match among the first `received_count` messages, unless
-  /// the log starts after them or has another numbering.
-  [[nodiscard]] std::optional<MatchNumber> find_last_received_match(MatchNumber last) const {
-    if (!received_count_ || v1_offset_ != 0 || first_count_ > *received_count_) {
-      return std::nullopt;
-    }
-    return first_unreceived_match_ ? MatchNumber{to_underlying(*first_unreceived_match_) - 1}
-                                   : last;
-  }
-
- private:
-  void collect_trades() {
-    const MessageQueue& queue = channel_.state.outbound;
-    // The upgrade from log format 1 renumbers the queue.
-    if (std::exchange(v1_offset_, channel_.state.v1_confirmed_offset) != v1_offset_) {
-      collected_count_ = 0;
-    }
-    collected_count_ = std::max(collected_count_, queue.get_begin_count());
-    first_count_ = std::min(first_count_, collected_count_);
-    const ByteBuffer bytes = queue.copy_messages(collected_count_);
-    for (Bytes messages = bytes; !messages.empty(); ++collected_count_) {
-      const Bytes message = consume_message(messages);
-      const std::optional<Match> match = convert_message(message);
-      if (!match) {
-        continue;
-      }
-      const Match& trade = *match;
-      if (!first_unreceived_match_ && collected_count_ >= received_count_) {
-        first_unreceived_match_ = trade.match_number;
-      }
-      if (trades_.empty() || trade.match_number > trades_.back().match_number) {
-        trades_.push_back(trade);
-      }
-    }
-  }
-
-  const Channel& channel_;
-  std::optional<std::uint64_t> received_count_;  // By the surviving sequencer.
-  std::optional<MatchNumber> first_unreceived_match_;
-  std::uint64_t first_count_ = UINT64_MAX;  // Of the messages that precede the collected ones.
-  std::uint64_t collected_count_ = 0;
-  std::uint64_t v1_offset_ = 0;
-  std::vector<Match> trades_;
-};
-
-/// What one replica's log shows. An engine's match numbers are consecutive.
-struct EngineLog {
-  MatchNumber base_match_number{};  // Precedes the generation's first.
-  MatchNumber last_match_number{};
-  std::vector<Match> trades;                       // Ascending. Trimmed ones are missing.
-  bool is_confirmed = false;                       // The sequencer has confirmed every message.
-  std::optional<MatchNumber> last_received_match;  // By the surviving sequencer's log.
-};
-
-Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& genesis,
-                                EngineId engine_id, DiskReader& disk,
-                                std::optional<std::uint64_t> received_count,
-                                std::uint64_t last_index = UINT64_MAX) {
-  DiscardingTransport transport;
-  Metrics metrics;
-  const NodeContext context{
-      {Role::kEngine, 0, to_underlying(engine_id)}, 1, config, genesis, transport, metrics};
-  ChannelTable channels;
-  const auto engine = std::make_unique<Engine>(context, channels);
-  const MatchNumber base_match_number = engine->get_last_match_number();
-  TradeRecorder recorder{context, channels, *engine, received_count};
-  const auto start_index = find_oldest_replay_index(disk);
-  KESTREL_RETURN_IF_ERROR(start_index);
-  const auto should_apply = [&](std::uint64_t index) { return index <= last_index; };
-  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder, should_apply, *start_index));
-  const MessageQueue& queue = channels.get_channel(make_sequencer_node()).state.outbound;
-  return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades(),
-                   queue.get_begin_count() == queue.get_end_count(),
-                   recorder.find_last_received_match(engine->get_last_match_number())};
-}
 
 struct EngineSource {
   std::unique_ptr<DiskReader> disk;
@@ -395,6 +265,12 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
     const auto summary =
         merge_engine_logs(config, genesis, state, directories, static_cast<EngineId>(index))
             .and_then([&](const EngineLog& log) {
+              if (log.crash) {
+                result.summaries.push_back(
+                    fmt::format("engine-{}: {}, so its executions end there; any other that the "
+                                "trade export lacks is void",
+                                index, log.crash->describe()));
+              }
               return list_engine_executions(log, finder, instrument_genesis, result.csv);
             });
     result.summaries.push_back(
@@ -433,7 +309,10 @@ Result<std::optional<MatchRange>> find_unconfirmed_matches(const ClusterConfig& 
   const auto disk = open_posix_disk_reader(directory);
   KESTREL_RETURN_IF_ERROR(disk);
   return replay_engine(config, genesis, engine_id, **disk, std::nullopt, last_index)
-      .map([](const EngineLog& log) {
+      .and_then([](const EngineLog& log) -> Result<std::optional<MatchRange>> {
+        if (log.crash) {
+          return make_error("{}", log.crash->describe());
+        }
         const bool is_delivered =
             log.is_confirmed || log.last_match_number == log.base_match_number;
         return is_delivered

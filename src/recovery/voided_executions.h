@@ -13,7 +13,7 @@ namespace kestrel {
 /// The executions that engines made and the surviving stream lacks.
 struct VoidedExecutions {
   std::string csv;                     // Both sides of each, in the columns of the trade export.
-  std::vector<std::string> summaries;  // One sentence for each engine.
+  std::vector<std::string> summaries;  // One sentence for each engine, and for each crash.
 };
 
 using EngineDirectories = std::multimap<EngineId, std::filesystem::path>;
@@ -38,7 +38,8 @@ struct MatchRange {
 };
 
 /// Replays an engine replica's log in `directory`, at most through `last_index`. Returns its
-/// matches, unless it has none or the sequencer has confirmed them all.
+/// matches, unless it has none or the sequencer has confirmed them all. Fails if an entry
+/// crashes the engine.
 [[nodiscard]] Result<std::optional<MatchRange>> find_unconfirmed_matches(
     const ClusterConfig& config, const Genesis& genesis, const std::filesystem::path& directory,
     EngineId engine_id, std::uint64_t last_index);

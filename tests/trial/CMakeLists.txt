@@ -15,3 +15,8 @@ add_executable(upgrade_simulation_test upgrade_simulation_test.cpp)
 target_link_libraries(upgrade_simulation_test PRIVATE kestrel_trial_rule kestrel_simulation
                       GTest::gmock_main)
 add_test(NAME upgrade_simulation_test COMMAND upgrade_simulation_test --gtest_brief=1)
+
+# A stand-in for a release whose engine crashes on a committed entry.
+add_executable(kestrel_crashing ${PROJECT_SOURCE_DIR}/src/cli/main.cpp crashing_engine.cpp)
+target_compile_definitions(kestrel_crashing PRIVATE KESTREL_VERSION="${PROJECT_VERSION}-crashing")
+target_link_libraries(kestrel_crashing PRIVATE kestrel_commands)

@@ -235,11 +235,12 @@ class PendingWorkTest : public EngineTest, public testing::WithParamInterface<un
                                            .order_id = earlier_id,
                                            .quantity = draw_below(3)});
       case 1:
-        return apply_message(ModifyRequest{.side = draw_below(2) == 0 ? Side::kSell : Side::kSellShort,
-                                           .epoch = order.epoch,
-                                           .account_id = account_id,
-                                           .order_id = earlier_id,
-                                           .quantity = draw_below(6)});
+        return apply_message(
+            ModifyRequest{.side = draw_below(2) == 0 ? Side::kSell : Side::kSellShort,
+                          .epoch = order.epoch,
+                          .account_id = account_id,
+                          .order_id = earlier_id,
+                          .quantity = draw_below(6)});
       case 2:
         return apply_message(ReplaceRequest{.epoch = order.epoch,
                                             .account_id = account_id,
