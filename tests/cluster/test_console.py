@@ -495,7 +495,7 @@ def test_sign_out_stops_the_retries_and_keeps_their_status(cluster, console):
     cluster.start_nodes()
     wait_until(lambda: console.browser.execute_script("return window.hasEnded"), "the last retry")
     assert RiskDesk(cluster).fetch_audit_records() == []
-    assert "Withdraw from account 3: outcome unknown" in console.read_text("#action-result")
+    console.wait_for_text("#action-result", "Withdraw from account 3: outcome unknown")
 
 
 def test_late_repeat_does_not_move_an_action_above_a_later_one(cluster, console):
@@ -677,3 +677,88 @@ def test_account_page_has_open_orders_and_rejects(cluster, console):
     console.wait_for_text("#account-rejects", r"21\s+SYM000\s+buy\s+10,000.*insufficient balance")
     console.open_dialog("#account-orders-pager [name=next]")
     console.wait_for_text("#account-orders", r"Executed\s+5\s")
+
+
+def open_with_token(console, token, node=None):
+    """Without `node`, the page stays loaded."""
+    url = f"http://{node.http_address}/" if node else console.browser.current_url.split("#")[0]
+    console.browser.get(f"{url}#token={token}")
+
+
+def create_firm_operator(desk, firm, *account_ids):
+    desk.run_command("firm create", firm)
+    for account_id in account_ids:
+        desk.run_command("account set-firm", account_id, firm)
+    return desk.create_operator(f"{firm}-risk", "risk", firm)
+
+
+def test_pending_action_is_not_repeated_with_the_next_token(cluster, desk, console):
+    open_with_token(console, create_firm_operator(desk, "OWN", 1).token)
+    console.wait_for_text("#caller", "OWN-risk")
+    console.open_account(1)
+    console.wait_for_text("#account-totals", "Balance")
+    console.browser.execute_script("""
+        const fetchResponse = fetch, send = sendAction;
+        window.isAnswerLost = true;
+        window.fetch = (url, options) => fetchResponse(url, options).then((response) =>
+          isAnswerLost && /deposit/.test(url) ? Promise.reject(new Error()) : response);
+        sendAction = (...values) => send(...values).finally(() => window.hasEnded = true);""")
+    console.send_action("#deposit", amount="1000")
+    console.wait_for_text("#action-result", "retry")
+    open_with_token(console, cluster.admin_token)
+    console.wait_for_text("#caller", "admin token")
+    console.browser.execute_script("isAnswerLost = false")
+    wait_until(lambda: console.browser.execute_script("return window.hasEnded"), "the last retry")
+    assert desk.fetch_json("account show 1")["balance"] == "1001000.0000"
+    assert not console.read_text("#action-result")
+
+
+@pytest.mark.parametrize("ending", ["sign-out", "revocation", "address"])
+def test_next_operator_sees_nothing_of_the_previous_one(desk, console, ending):
+    next_token = create_firm_operator(desk, "RIVAL", 3, 4).token
+    open_with_token(console, create_firm_operator(desk, "OWN", 1, 2).token)
+    console.wait_for_text("#caller", "OWN-risk")
+    console.open_dialog("[href='#firms']")
+    console.send_action("#move-credit", "confidential", account_id="1", to_account_id="2",
+                        amount="7654321")
+    console.wait_for_text("#action-result", "refused")
+    console.open_account(2)
+    if ending == "address":
+        open_with_token(console, next_token)
+    else:
+        if ending == "revocation":
+            desk.run_command("operator revoke OWN-risk")
+        else:
+            console.find_element("#sign-out").click()
+        console.wait_for_text("#login", "Sign in")
+        console.find_element("#login input").send_keys(f"{next_token}\n")
+    console.wait_for_text("#caller", "RIVAL-risk")
+    assert "account=2" not in console.browser.current_url
+    console.open_dialog("[href='#firms']")
+    console.open_dialog("#move-credit")
+    assert not console.read_text("#action-result")
+    assert not any(field.get_property("value")
+                   for field in console.browser.find_elements(By.CSS_SELECTOR, "dialog input"))
+
+
+def test_sign_out_holds_at_the_previous_admin_node_and_a_reload_does_not_sign_out(cluster, console):
+    console.browser.refresh()
+    console.wait_for_text("#caller", "admin token")
+    open_with_token(console, cluster.admin_token, cluster.nodes["admin-1"])
+    console.wait_for_text("#caller", "admin token")
+    console.find_element("#sign-out").click()
+    console.browser.back()
+    assert cluster.nodes["admin-0"].http_address in console.browser.current_url
+    console.wait_for_text("#login", "Sign in")
+    console.browser.refresh()
+    console.wait_for_text("#login", "Sign in")
+
+
+@pytest.mark.parametrize("value", ['{"toString": 1}', "[" * 4000 + "]" * 4000],
+                         ids=["object", "nested"])
+def test_audit_panel_shows_any_argument_as_text(cluster, desk, console, value):
+    token = desk.create_operator("viewer", "viewer").token
+    assert cluster.nodes["admin-0"].send_request("POST", "/api/v1/account/kill",
+                                                 f'{{"reason": {value}}}', token)[0] in (400, 403)
+    desk.run_command("account withdraw 1 5")
+    console.wait_for_text("#actions", "account withdraw")

@@ -5,7 +5,7 @@ const SLOW_ACTION_MS = 1000;
 // A refilled form needs no input, so the gesture that opened it must not confirm it.
 const REFILL_CONFIRM_DELAY_MS = 1000;
 
-// They are shown on every page.
+// They are shown on every page, to the operator that issued them.
 let actionStatuses = [];
 // The title and values of the last action, if it was refused.
 let refusedAction = null;
@@ -14,7 +14,7 @@ let confirmTimer;
 const hasPendingAction = () => actionStatuses.some(({isPending}) => isPending);
 
 function renderActionStatuses() {
-  renderInto("action-result", ...(sessionStorage.getItem("token") ? actionStatuses : []).map(
+  renderInto("action-result", ...actionStatuses.filter(({operatorName}) => caller && operatorName === caller.name).map(
     ({text, className}) => makeElement("p", {class: className}, text)));
 }
 
@@ -24,16 +24,19 @@ function clearConfirmations() {
   renderActionStatuses();
 }
 
-// A request that has left the page can still apply, so its status stays for the next sign-in.
+// A request that has left the page can still apply, so its status stays for its operator's next sign-in.
 function stopActions() {
-  actionStatuses = actionStatuses.filter(({isPending}) => isPending);
+  actionStatuses = actionStatuses.filter(({isPending, isStopped}) => isPending || isStopped);
   actionStatuses.forEach(({stopRetries}) => stopRetries());
   refusedAction = null;
+  getElement("confirmation-fields").replaceChildren();
+  getElement("confirmation-title").textContent = getElement("confirmation-text").textContent = "";
+  getElement("confirm").textContent = getElement("confirmation-form").reason.value = "";
 }
 
 async function runAction({path, title, values}) {
   const controller = new AbortController();
-  const status = {};
+  const status = {operatorName: caller.name};
   const setStatus = (text, className) => {
     if (!controller.signal.aborted) {
       const time = new Date().toISOString().slice(11, 19);
@@ -44,9 +47,11 @@ async function runAction({path, title, values}) {
   };
   status.stopRetries = () => {
     setStatus("outcome unknown: its retries were stopped; see the audit record", "error");
+    status.isStopped = true;
     controller.abort();
   };
-  actionStatuses = [...actionStatuses.filter(({isPending}) => isPending), status];
+  actionStatuses = [
+    ...actionStatuses.filter(({isPending, operatorName}) => isPending || operatorName !== caller.name), status];
   refusedAction = null;
   setStatus("sent…", "muted");
   const slowTimer = setTimeout(() => setStatus("not yet confirmed…", "warning"), SLOW_ACTION_MS);
@@ -60,7 +65,9 @@ async function runAction({path, title, values}) {
   } catch (error) {
     const outcome = error.code === "not_copied" ? "applied" : error.isOutcomeUnknown ? "outcome unknown" : "refused";
     setStatus(`${outcome}: ${error.message}`, "error");
-    refusedAction = error instanceof RefusalError && outcome === "refused" ? {title, values} : null;
+    if (!controller.signal.aborted) {
+      refusedAction = error instanceof RefusalError && outcome === "refused" ? {title, values} : null;
+    }
   }
   clearTimeout(slowTimer);
 }

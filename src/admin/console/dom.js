@@ -174,9 +174,12 @@ async function fetchAuditRows(filter = {}) {
   return rows;
 }
 
+// The record of a refused request has whatever JSON its sender chose.
+const formatArgument = (value) => typeof value === "string" ? value : JSON.stringify(value);
+
 function formatAuditDetails({arguments: values, error, attemptCount}) {
-  const parts = Object.entries(values).filter(([name]) => name !== "sha256").map(
-    ([name, value]) => name === "reason" ? `“${value}”` : `${name.replaceAll("_", " ")} ${value}`);
+  const parts = Object.entries(values).filter(([name]) => name !== "sha256").map(([name, value]) =>
+    name === "reason" ? `“${formatArgument(value)}”` : `${name.replaceAll("_", " ")} ${formatArgument(value)}`);
   const text = [...parts, ...(attemptCount > 1 ? [`${attemptCount} attempts`] : [])].join(", ");
   return makeText([text, error ? makeText(` ${error}`, "error") : ""], "wrap");
 }

@@ -50,16 +50,16 @@ async function refreshPoll(poll, signal) {
     return;
   }
   if (isTokenRefusal(error)) {
-    sessionStorage.removeItem("token");
-    clearSession();
+    setToken(null);
     getElement("login-error").textContent = "The token was not accepted.";
     showPage();
     return;
   }
-  setFreshness(poll, !error);
+  setFreshness(poll, false);  // It stays so if renderData throws.
   pollErrors.delete(poll);
   if (!error) {
     poll.renderData(data);
+    setFreshness(poll, true);
   } else if (["unknown_account", "unknown_firm", "invalid_argument"].includes(error.code)) {
     poll.renderUnknownId?.(error);  // The cause is an argument in the page's address.
   } else {
@@ -91,9 +91,8 @@ function selectPage(pageId, polls) {
 function showPage() {
   const fragment = new URLSearchParams(location.hash.slice(1));
   if (fragment.has("token")) {
-    sessionStorage.setItem("token", fragment.get("token"));
+    setToken(fragment.get("token"));
     fragment.delete("token");
-    clearSession();
     history.replaceState(null, "", `#${fragment}`);
   }
   if (!sessionStorage.getItem("token")) {
@@ -120,7 +119,7 @@ function showPage() {
 
 getElement("login-form").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", event.target.token.value);
+  setToken(event.target.token.value);
   event.target.reset();
   showPage();
 };
@@ -136,11 +135,20 @@ getElement("sign-out").onclick = () => {
       "An attempt that has reached the cluster can still apply.")) {
     return;
   }
-  stopActions();
-  sessionStorage.removeItem("token");
+  setToken(null);
   getElement("login-error").textContent = "";
-  clearSession();
   showPage();
 };
 addEventListener("hashchange", showPage);
+// Each admin node's page has its own storage, which a sign-out at another node cannot clear. So a
+// token outlives its page only through a reload.
+addEventListener("pageshow", ({persisted}) => {
+  if (persisted) {
+    setToken(null);
+    showPage();
+  }
+});
+if (performance.getEntriesByType("navigation")[0].type !== "reload") {
+  sessionStorage.removeItem("token");
+}
 showPage();

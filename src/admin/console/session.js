@@ -13,13 +13,28 @@ function setCaller(newCaller) {
   }
   const {name, role, firm} = caller ?? {};
   renderInto("caller", caller ? makeText(`${name ?? "admin token"}: ${role}${firm ? ` of ${firm}` : ""}`) : makeText(""));
+  renderActionStatuses();
 }
 
-// Removes all that the previous operator has seen.
-function clearSession() {
+// Every change of the token passes here; null signs out. Request ids belong to a firm, so a retry
+// under another operator's token could apply twice. Removes all that the previous operator has seen.
+function setToken(token) {
+  if (token === sessionStorage.getItem("token")) {
+    return;
+  }
+  stopActions();
+  if (token === null) {
+    sessionStorage.removeItem("token");
+    history.replaceState(null, "", "#");
+  } else {
+    sessionStorage.setItem("token", token);
+  }
   instruments = [];
   prices = [];
   firms = [];
+  depthSymbol = null;
+  getElement("instrument-filter").value = getElement("account-title").textContent = "";
+  getElement("search").reset();
   pageIndexes.clear();
   renderedIds.forEach((id) => renderInto(id));
   setCaller(null);
