@@ -94,7 +94,7 @@ def test_drop_copy_has_the_trading_sessions_reports_and_only_the_firms(cluster, 
     desk.end_day()
     desk.start_day()
     copy.expect_message(ExecType="C", ClOrdID="a?38=1?b")
-    assert desk.export_orders("--day-number", 1)[-1]["client_order_id"] == "a\x0138=1\nb"
+    assert desk.export_orders("--day-number", 1)[-1]["client_order_id"] == r"a\x0138=1\x0ab"
     open_session(cluster, LARGE_ACCOUNT_IDS[0]).enter_order(5, client_order_id="next")
     copy.expect_message(ExecType=0, ClOrdID="next", OrderQty=5)
 

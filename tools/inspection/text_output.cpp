@@ -28,6 +28,9 @@ std::string format_value(const Json& value) {
   return value.dump(-1, ' ', true, Json::error_handler_t::replace);
 }
 
+/// A key can be a user's text too: the audit record has the parameter names of refused requests.
+std::string format_key(const std::string& key) { return format_value(key); }
+
 bool is_numeric(const std::string& cell) {
   return cell.find_first_not_of("0123456789.-") == std::string::npos;
 }
@@ -36,7 +39,7 @@ bool is_numeric(const std::string& cell) {
 std::string format_table(const Json& rows) {
   std::vector<std::string> lines(rows.size() + 1);
   for (const auto& [key, first_value] : rows.front().items()) {
-    std::vector<std::string> cells{key};
+    std::vector<std::string> cells{format_key(key)};
     for (const Json& row : rows) {
       cells.push_back(format_value(row.value(key, Json())));
     }
@@ -57,16 +60,18 @@ std::string format_table(const Json& rows) {
 std::string format_section(const Json& object, const std::string& indentation) {
   std::size_t key_width = 0;
   for (const auto& [key, value] : object.items()) {
-    key_width = std::max(key_width, key.size());
+    key_width = std::max(key_width, format_key(key).size());
   }
   std::string text;
   for (const auto& [key, value] : object.items()) {
     if (value.is_object()) {
-      text += fmt::format("{}{}\n{}", indentation, key, format_section(value, indentation + "  "));
+      text += fmt::format("{}{}\n{}", indentation, format_key(key),
+                          format_section(value, indentation + "  "));
     } else if (value.is_array() && !value.empty() && value.front().is_object()) {
       text += format_table(value);
     } else {
-      text += fmt::format("{}{:<{}}  {}\n", indentation, key, key_width, format_value(value));
+      text += fmt::format("{}{:<{}}  {}\n", indentation, format_key(key), key_width,
+                          format_value(value));
     }
   }
   return text;
@@ -77,8 +82,9 @@ std::string format_section(const Json& object, const std::string& indentation) {
 std::string format_fields(const Json& object) {
   std::vector<std::string> fields;
   for (const auto& [key, value] : object.items()) {
-    fields.push_back(value.is_object() ? fmt::format("{}=({})", key, format_value(value))
-                                       : fmt::format("{}={}", key, format_value(value)));
+    fields.push_back(value.is_object()
+                         ? fmt::format("{}=({})", format_key(key), format_value(value))
+                         : fmt::format("{}={}", format_key(key), format_value(value)));
   }
   return fmt::format("{}", fmt::join(fields, " "));
 }

@@ -87,7 +87,7 @@ class RowWriter {
       return add_name(column, text);
     }
     start_field(column);
-    rows_ += is_csv_ ? escape_csv_cell(std::string{text}) : format_json(text);
+    rows_ += is_csv_ ? escape_csv_cell(text) : format_json(text);
   }
 
   void end_row() {

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/locale/utf.hpp>
 #include <utility>
 
 #include "admin/event_json.h"
@@ -12,14 +13,35 @@ namespace {
 
 constexpr std::size_t kMaxRowSize = 512;  // The fields' widest values need about 300 bytes.
 
+/// Writes \xHH for each byte of a control character or of invalid UTF-8, and for a backslash that
+/// precedes an `x`.
+std::string escape_unprintable_bytes(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  std::string result;
+  while (!text.empty()) {
+    const char* end = text.begin();
+    const utf::code_point code = utf::utf_traits<char>::decode(end, text.end());
+    const bool is_control = code < 0x20 || (code >= 0x7F && code < 0xA0);
+    if (is_control || !utf::is_valid_codepoint(code) || text.starts_with("\\x")) {
+      result += fmt::format("\\x{:02x}", static_cast<unsigned char>(text.front()));
+      end = text.begin() + 1;
+    } else {
+      result.append(text.begin(), end);
+    }
+    text = {end, text.end()};
+  }
+  return result;
+}
+
 }  // namespace
 
-std::string escape_csv_cell(std::string text) {
+std::string escape_csv_cell(std::string_view raw_text) {
+  std::string text = escape_unprintable_bytes(raw_text);
   // The apostrophe keeps a spreadsheet from evaluating the cell. Readers remove a leading one.
-  if (text.substr(0, 1).find_first_of("=+-@'\t\r") == 0) {
+  if (text.substr(0, 1).find_first_of("=+-@'") == 0) {
     text.insert(0, 1, '\'');
   }
-  if (text.find_first_of("\",;\n\r") == std::string::npos) {
+  if (text.find_first_of("\",;") == std::string::npos) {
     return text;
   }
   boost::replace_all(text, "\"", "\"\"");

@@ -16,8 +16,9 @@ inline constexpr std::string_view kTradeCsvHeader =
 /// Precedes the sequence in each JSON row.
 inline constexpr std::string_view kTradeJsonPrefix = R"({"sequence":)";
 
-/// Quotes `text` if necessary, and keeps a spreadsheet from evaluating it.
-[[nodiscard]] std::string escape_csv_cell(std::string text);
+/// Quotes `raw_text` if necessary, and keeps a spreadsheet or terminal from evaluating it. The
+/// result is valid UTF-8, and different for each `raw_text`.
+[[nodiscard]] std::string escape_csv_cell(std::string_view raw_text);
 
 /// As format_time, but faster for times in the same second.
 class TimeFormatter {
