@@ -46,17 +46,21 @@ std::string get_variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-/// --config selects the cluster by itself, because the variables may name another. A token of one
-/// of its operators still applies, so that the command does not silently get an administrator's
-/// rights.
+/// --config selects the cluster by itself, because the variables may name another. A token is never
+/// replaced by that cluster's admin_token: its holder would silently get an administrator's rights.
 Result<ApiClient> create_client(admin::ClientOptions options) {
+  options.token = get_variable("KESTREL_ADMIN_TOKEN");
   if (!options.config_path.empty()) {
-    const std::string token = get_variable("KESTREL_ADMIN_TOKEN");
     const auto deployment = load_deployment(options.config_path);
-    options.token = deployment && admin::is_issued_token(*deployment, token) ? token : "";
+    KESTREL_RETURN_IF_ERROR(deployment);
+    if (!options.token.empty() && !admin::is_issued_token(*deployment, options.token)) {
+      return make_error(
+          "the token in KESTREL_ADMIN_TOKEN is retired, or not of the cluster in {}; unset it to "
+          "use that cluster's admin_token",
+          deployment->config_path.native());
+    }
   } else {
     options.config_path = get_variable("KESTREL_CONFIG");
-    options.token = get_variable("KESTREL_ADMIN_TOKEN");
     if (const std::string urls = get_variable("KESTREL_ADMIN_URL");
         options.urls.empty() && !urls.empty()) {
       boost::split(options.urls, urls, boost::is_any_of(","), boost::token_compress_on);

@@ -151,11 +151,22 @@ def test_config_option_overrides_the_environment(cluster, desk, start_exchange):
     other = start_exchange()
     url = f"http://{other.nodes['admin-0'].http_address}"
     environment = os.environ | {"KESTREL_ADMIN_TOKEN": other.admin_token, "KESTREL_ADMIN_URL": url}
-    run_kestrel("account", "kill", 1, "--config", cluster.directory, env=environment)
+    run_kestrel("account", "kill", 1, "--config", cluster.directory,
+                env=environment | {"KESTREL_ADMIN_TOKEN": ""})
+    assert "not of the cluster" in run_kestrel("account", "kill", 3, "--config", cluster.directory,
+                                               env=environment, expected_exit_code=1).stderr
     run_kestrel("account", "kill", 2, env=environment)
     for target, expected_id in [(cluster, 1), (other, 2)]:
         rows = RiskDesk(target).fetch_json("account list --killed true")["accounts"]
         assert [row["account_id"] for row in rows] == [expected_id]
+
+
+def test_config_option_does_not_replace_a_retired_token(cluster, desk):
+    viewer = desk.create_operator("anna", "viewer")
+    for step in ("add", "activate", "retire"):
+        cluster.run_command("rotate-secret", "password_key", step)
+        cluster.run_command("restart")
+    assert "is retired" in viewer.run_command("account deposit 1 500", expected_exit_code=1).stderr
 
 
 def test_audit_record_does_not_reveal_the_id_that_returns_a_password(cluster, desk):
