@@ -101,9 +101,10 @@ class Adapter:
 
     def start_process(self):
         with open(self.log_path, "w") as log:
+            # The adapter would keep ignoring a SIGHUP that the test run ignores, as under nohup.
             self.process = subprocess.Popen(
-                [*self.command, "--address", self.host, f"--port={self.port}",
-                 f"--http-port={self.http_port}"], stderr=log)
+                ["env", "--default-signal=HUP", *self.command, "--address", self.host,
+                 f"--port={self.port}", f"--http-port={self.http_port}"], stderr=log)
         self.wait_for_log_message("listening on")
 
     def stop_process(self, signal_number=signal.SIGKILL):
