@@ -3,14 +3,18 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <httplib.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <regex>
 #include <thread>
 
 #include "config/secrets.h"
+#include "core/assert.h"
 #include "core/file_descriptor.h"
 
 namespace kestrel {
@@ -39,7 +43,25 @@ struct AttemptResult {
   bool may_have_arrived = true;  // False if no connection was established.
 };
 
-void configure_client(httplib::Client& client, const std::string& token, Duration timeout) {
+/// Has OpenSSL verify the server's certificate for the host of `url`. The HTTP library's own check
+/// accepts a Common Name beside other alternative names, and a wildcard in any label.
+void require_certificate(SSL_CTX* context, std::string_view url) {
+  url.remove_prefix(url.find("://") + 3);
+  const std::string host{url.substr(0, url.find_first_of(":/"))};
+  X509_VERIFY_PARAM* const parameters = SSL_CTX_get0_param(context);
+  const bool has_host = X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) == 1 ||
+                        X509_VERIFY_PARAM_set1_host(parameters, host.c_str(), host.size()) == 1;
+  KESTREL_ASSERT(has_host && !host.empty(), "cannot verify certificates for host \"{}\"", host);
+  SSL_CTX_set_default_verify_paths(context);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+}
+
+void configure_client(httplib::Client& client, const std::string& url, const std::string& token,
+                      Duration timeout) {
+  if (SSL_CTX* const context = client.ssl_context()) {
+    client.enable_server_certificate_verification(false);
+    require_certificate(context, url);
+  }
   client.set_connection_timeout(std::min(timeout, kConnectTimeout));
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
@@ -56,8 +78,10 @@ AttemptResult send_with_client(httplib::Client& client, const HttpRequest& reque
   if (!message.body.empty()) {
     message.set_header("Content-Type", request.content_type);
   }
+  ERR_clear_error();
   httplib::Result result = client.send(message);
-  if (result.error() == httplib::Error::SSLServerVerification) {
+  if (result.error() == httplib::Error::SSLConnection &&
+      ERR_GET_REASON(ERR_peek_error()) == SSL_R_CERTIFICATE_VERIFY_FAILED) {
     return {make_error("its certificate is not trusted, or is for another host; SSL_CERT_FILE "
                        "selects the trusted authorities"),
             false};
@@ -77,7 +101,7 @@ AttemptResult send_request(const std::string& url, const HttpRequest& request,
   std::optional<SocketCanceler> canceler;
   httplib::Client client{url};
   client.set_socket_options([&](int socket) { canceler.emplace(socket, stop_token); });
-  configure_client(client, token, timeout);
+  configure_client(client, url, token, timeout);
   return send_with_client(client, request, timeout);
 }
 
@@ -265,7 +289,7 @@ Result<std::string> send_node_request(const Deployment& deployment, const NodeCo
 PersistentClient::PersistentClient(const std::string& url, const std::string& token,
                                    Duration timeout)
     : client_{std::make_unique<httplib::Client>(url)}, timeout_{timeout} {
-  configure_client(*client_, token, timeout);
+  configure_client(*client_, url, token, timeout);
   client_->set_keep_alive(true);
 }
 
@@ -277,6 +301,18 @@ Result<std::string> PersistentClient::send_request(const HttpRequest& request) {
 
 Result<std::string> fetch_status_text(const std::string& url, Duration timeout) {
   return extract_body(send_request(url, {.target = "/status"}, "", timeout).response);
+}
+
+Result<> normalize_server_urls(std::span<std::string> urls) {
+  const std::regex url_pattern{R"((https?://[\w.-]+(:\d{1,5})?)/?)"};
+  for (std::string& url : urls) {
+    std::smatch match;
+    if (!std::regex_match(url, match, url_pattern)) {
+      return make_error("URL \"{}\" is not of the form http://HOST:PORT", url);
+    }
+    url = match.str(1);
+  }
+  return {};
 }
 
 std::string format_node_url(const Deployment& deployment, const NodeConfig& node) {

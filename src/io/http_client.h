@@ -69,6 +69,10 @@ class PersistentClient {
 /// Returns the body of GET /status. Sends no token, because another program may have the port.
 [[nodiscard]] Result<std::string> fetch_status_text(const std::string& url, Duration timeout);
 
+/// Removes a final slash from each of a user's `urls`. Fails unless each is http[s]://HOST[:PORT],
+/// which the functions above require.
+[[nodiscard]] Result<> normalize_server_urls(std::span<std::string> urls);
+
 /// Returns "http://address:port".
 [[nodiscard]] std::string format_node_url(const Deployment& deployment, const NodeConfig& node);
 

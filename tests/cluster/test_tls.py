@@ -2,10 +2,12 @@
 
 import contextlib
 import http.client
+import http.server
 import json
 import os
 import socket
 import ssl
+import threading
 
 import pytest
 
@@ -17,12 +19,17 @@ from support.waiting import TIMEOUT_SECONDS
 TLS_PORTS = [9443, 9444]  # Free, because each cluster has its own loopback address.
 
 
+def generate_certificate(certificate_path, key_path, common_name, alternative_name):
+    run_program("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                "-noenc", "-subj", f"/CN={common_name}", "-keyout", key_path,
+                "-out", certificate_path, "-addext", f"subjectAltName={alternative_name}")
+
+
 def write_certificate(cluster):
     """Replace the cluster's certificate and key, and return a client context that trusts them."""
     certificate_path = cluster.directory / "tls.crt"
-    run_program("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
-                "-noenc", "-subj", "/CN=exchange", "-keyout", cluster.directory / "tls.key",
-                "-out", certificate_path, "-addext", f"subjectAltName=IP:{get_host(cluster)}")
+    generate_certificate(certificate_path, cluster.directory / "tls.key", "exchange",
+                         f"IP:{get_host(cluster)}")
     return ssl.create_default_context(cafile=certificate_path)
 
 
@@ -114,3 +121,41 @@ def test_fix_session_trades_over_tls_through_a_new_certificate(cluster, tls_cont
         buyer.expect_message(ExecType="F", ClOrdID="b0")
         seller.socket.close()
         adapter.wait_for_log_message("login U00100 disconnected")
+
+
+@pytest.mark.parametrize("host, common_name, alternative_name, is_valid", [
+    ("localhost", "localhost", "DNS:other.example", False),
+    ("127.0.0.1", "*.*.*.*", "DNS:other.example", False),
+    ("127.0.0.1", "exchange", "IP:127.0.0.2", False),
+    ("LocalHost", "exchange", "DNS:localhost", True),
+    ("127.0.0.1", "exchange", "IP:127.0.0.1", True)])
+def test_token_is_sent_only_to_the_host_that_the_certificate_covers(tmp_path, host, common_name,
+                                                                    alternative_name, is_valid):
+    paths = [tmp_path / "tls.crt", tmp_path / "tls.key"]
+    generate_certificate(*paths, common_name, alternative_name)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*paths)
+    authorizations = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            authorizations.append(self.headers["Authorization"])
+            self.send_error(400)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        environment = os.environ | {"KESTREL_ADMIN_TOKEN": "token", "SSL_CERT_FILE": str(paths[0])}
+        error = run_kestrel("day", "show", f"--url=https://{host}:{server.server_port}",
+                            f"--timeout={TIMEOUT_SECONDS if is_valid else 3}", env=environment,
+                            expected_exit_code=1).stderr
+        server.shutdown()
+    assert ("Bearer token" in authorizations) == is_valid
+    assert ("for another host" in error) != is_valid
+
+
+def test_drop_copy_refuses_a_mistyped_url_at_its_start(tmp_path):
+    result = run_program(BUILD_DIRECTORY / "kestrel-fix", "--drop-copy", "--port=0",
+                         "--admin-urls=htp://127.0.0.1:1", "--state-directory", tmp_path,
+                         expected_exit_code=1)
+    assert 'URL "htp://127.0.0.1:1" is not of the form' in result.stderr

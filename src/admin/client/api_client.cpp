@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <regex>
 
 #include "admin/actions/issue_time.h"
 #include "admin/client/progress_reporter.h"
@@ -65,14 +64,7 @@ Result<ApiClient> ApiClient::create(ClientOptions options) {
   if (options.urls.empty() || options.token.empty()) {
     return make_error("pass --config, or pass --url and set KESTREL_ADMIN_TOKEN");
   }
-  const std::regex url_pattern{R"((https?://[\w.-]+(:\d{1,5})?)/?)"};
-  for (std::string& url : options.urls) {
-    std::smatch match;
-    if (!std::regex_match(url, match, url_pattern)) {
-      return make_error("URL \"{}\" is not of the form http://HOST:PORT", url);
-    }
-    url = match.str(1);
-  }
+  KESTREL_RETURN_IF_ERROR(normalize_server_urls(options.urls));
   return ApiClient{std::move(options)};
 }
 

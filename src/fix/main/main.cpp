@@ -9,6 +9,7 @@
 #include "fix/main/system_runtime.h"
 #include "fix/record/drop_copy_server.h"
 #include "fix/record/state_rebuild.h"
+#include "io/http_client.h"
 #include "io/http_server.h"
 #include "io/json_logging.h"
 #include "io/node_routes.h"
@@ -250,6 +251,10 @@ int main(int argc, char** argv) {
   CLI::App app{"FIX 4.4 order entry and drop copy for Kestrel", "kestrel-fix"};
   Options options;
   add_options(app, options);
-  kestrel::set_action(app, [&] { return run_adapter(options); });
+  kestrel::set_action(app, [&] {
+    return kestrel::normalize_server_urls(options.admin_urls).and_then([&] {
+      return run_adapter(options);
+    });
+  });
   return kestrel::run_application(app, argc, argv);
 }
