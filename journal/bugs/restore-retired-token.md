@@ -1,16 +1,16 @@
 # restore-retired-token: a restore brings back an `admin_token` that was retired after the backup
 
-Status: open
+Status: fixed
 
-Found by: a model tester, after the same fault in [a promotion](outdated-standby-files.md).
+Found by: a model tester.
 
-Symptom: The retired token got 401 before `cluster restore`, and 200 after it.
+Symptom: The retired token got 401 before `cluster restore`, and 200 after it. A retired `cluster_key` returned too, also in a promotion.
 
-Cause: A restore copies the backup's `secrets.toml`, as in 0.3.1.
+Cause: A restore copied the backup's `secrets.toml`.
 
-Fix: None. The runbook has the operator repeat each `rotate-secret` before the market resumes. Drawing a new token, as a promotion does, would break
-every remote caller after each restore, and the backup's passwords and operator tokens would still return.
+Fix: A restore and a promotion draw a new `admin_token` and `cluster_key`, and drop their next and previous values.
 
-Test: `test_restore_brings_back_no_retired_admin_token`, an expected failure.
+Test: `test_restore_brings_back_no_retired_secret`.
 
-Cost: None.
+Cost: Every host and every remote caller needs the new `secrets.toml` or token after a restore. A restored cluster cannot ask its former standby
+whether that was promoted, so it trades, but confirms no action.

@@ -36,6 +36,7 @@ Result<> print_status(const fs::path& directory) {
              progress->lag ? fmt::format("{} ms", *progress->lag / 1ms) : "unknown");
   KESTREL_RETURN_IF_ERROR(progress->check_genesis(*genesis));
   KESTREL_RETURN_IF_ERROR(progress->files.check_is_current(summarize_files(*deployment)));
+  KESTREL_RETURN_IF_ERROR(progress->check_config(*deployment));
   return progress->check_lag(deployment->standby.timeout);
 }
 
@@ -53,7 +54,7 @@ Result<> run_promotion(const PromoteOptions& options) {
              summary->statement_path.string());
   fmt::print("{} starts generation {}. The market is halted until `kestrel market resume`.\n",
              options.restore.directory.string(), summary->restore.next_generation);
-  fmt::print("Its secrets.toml has a new admin_token. Operators keep their tokens.\n");
+  fmt::print("Its secrets.toml has a new admin_token and cluster_key.\n");
   return {};
 }
 

@@ -99,10 +99,13 @@ Result<> rotate_secret(Deployment& deployment, const std::string& name, Rotation
   return next.set_value(std::string{});
 }
 
-void reset_admin_token(Deployment& deployment) {
+void reset_access_secrets(Deployment& deployment) {
   deployment.admin_token = format_key(generate_secret_key());
-  deployment.next_secrets.admin_token.clear();
-  deployment.previous_secrets.admin_token.clear();
+  deployment.cluster_key = generate_secret_key();
+  for (AlternateSecrets* secrets : {&deployment.next_secrets, &deployment.previous_secrets}) {
+    secrets->admin_token.clear();
+    secrets->cluster_key.reset();
+  }
 }
 
 }  // namespace kestrel

@@ -34,7 +34,7 @@ enum class RotationStep : std::uint8_t {
 [[nodiscard]] Result<> rotate_secret(Deployment& deployment, const std::string& name,
                                      RotationStep step);
 
-/// Draws a new `admin_token`, and ends all others at once.
-void reset_admin_token(Deployment& deployment);
+/// Draws a new `admin_token` and `cluster_key`, and ends all other values of both at once.
+void reset_access_secrets(Deployment& deployment);
 
 }  // namespace kestrel

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "config/secrets.h"
+#include "config/whole_file.h"
+#include "storage/crc32c.h"
 
 namespace kestrel {
 namespace {
@@ -14,6 +16,7 @@ StandbyProgress parse_progress(const nlohmann::json& body) {
   progress.files = {body.at("engine_count"), body.at("password_key_fingerprints"),
                     body.at("secrets_fingerprint")};
   body.at("audit_file_sizes").get_to(progress.audit_file_sizes);
+  progress.config_fingerprint = body.value("config_fingerprint", "");
   if (body.contains("lag_us")) {
     progress.lag = body.at("lag_us").get<std::int64_t>() * 1us;
   }
@@ -56,6 +59,22 @@ FileSummary summarize_files(const Deployment& deployment) {
           compute_secrets_fingerprint(deployment)};
 }
 
+Result<std::string> compute_config_fingerprint(const Deployment& deployment) {
+  return read_whole_file(deployment.config_path).map([](const std::string& text) {
+    return fmt::format("{:08x}", compute_crc32c(std::as_bytes(std::span{text})));
+  });
+}
+
+Result<> StandbyProgress::check_config(const Deployment& deployment) const {
+  const auto fingerprint = compute_config_fingerprint(deployment);
+  KESTREL_RETURN_IF_ERROR(fingerprint);
+  if (!config_fingerprint.empty() && config_fingerprint != *fingerprint) {
+    return make_outdated_file_error("cluster.toml",
+                                    "differs from " + deployment.config_path.string());
+  }
+  return {};
+}
+
 Result<> StandbyProgress::check_genesis(const Genesis& genesis) const {
   if (promotion) {
     return make_error("the standby was promoted to generation {}", promotion->generation);
@@ -84,7 +103,8 @@ std::string format_standby_progress(const StandbyProgress& progress) {
                       {"engine_count", progress.files.engine_count},
                       {"password_key_fingerprints", progress.files.password_key_fingerprints},
                       {"secrets_fingerprint", progress.files.secrets_fingerprint},
-                      {"audit_file_sizes", progress.audit_file_sizes}};
+                      {"audit_file_sizes", progress.audit_file_sizes},
+                      {"config_fingerprint", progress.config_fingerprint}};
   if (progress.lag) {
     body["lag_us"] = *progress.lag / 1us;
   }

@@ -17,7 +17,7 @@ inline constexpr const char* kAwaitedParameter = "awaited";
 /// The generation that a standby's promotion has started.
 struct Promotion {
   unsigned generation = 0;
-  std::uint64_t genesis_id = 0;  // 0 until the promotion has derived its genesis.
+  std::uint64_t genesis_id = 0;  // 0 if a promotion of 0.4.0 has failed before it derived one.
 
   /// Returns whether a cluster of `genesis` is the site that this promotion has replaced.
   [[nodiscard]] bool supersedes(const Genesis& genesis) const {
@@ -41,6 +41,9 @@ struct FileSummary {
 
 [[nodiscard]] FileSummary summarize_files(const Deployment& deployment);
 
+/// Returns a hash of the config file's bytes.
+[[nodiscard]] Result<std::string> compute_config_fingerprint(const Deployment& deployment);
+
 /// What a standby answers at kStandbyProgressPath.
 struct StandbyProgress {
   std::string state;
@@ -51,9 +54,12 @@ struct StandbyProgress {
   std::optional<Promotion> promotion;
   FileSummary files;
   std::map<std::string, std::uint64_t> audit_file_sizes;  // Synced bytes, by file name.
+  std::string config_fingerprint;                         // Empty for a standby of 0.4.0.
 
   /// Fails unless the standby copies the stream of `genesis`.
   [[nodiscard]] Result<> check_genesis(const Genesis& genesis) const;
+  /// Fails if it has started with another config than the file of `deployment`.
+  [[nodiscard]] Result<> check_config(const Deployment& deployment) const;
   /// Fails unless its lag is at most `max_lag`.
   [[nodiscard]] Result<> check_lag(Duration max_lag) const;
 };

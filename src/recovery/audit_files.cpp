@@ -160,24 +160,78 @@ Result<std::vector<Json>> read_spooled_records(const LocalCluster& cluster) {
   return records;
 }
 
-Result<> check_has_outcomes(const fs::path& directory, std::span<const CompletedRequest> requests) {
+struct SalvagedFile {
+  std::uint64_t size = 0;  // Of the source's whole lines.
+  std::optional<std::uint64_t> first_corrupt_offset;
+};
+
+Result<SalvagedFile> copy_intact_lines(const fs::path& source, const fs::path& destination) {
+  const FileCopy copy{source};
+  std::ifstream input{source, std::ios::binary};
+  std::ofstream output{destination, std::ios::binary};
+  SalvagedFile file;
+  for (std::string line; std::getline(input, line) && !input.eof(); file.size += line.size() + 1) {
+    if (copy.is_intact_line(file.size, line)) {
+      output << line << '\n';
+    } else if (!file.first_corrupt_offset) {
+      file.first_corrupt_offset = file.size;
+    }
+  }
+  if (!input.eof()) {
+    return make_errno_error("cannot read {}", source.string());
+  }
+  if (output.close(); !output) {
+    return make_errno_error("cannot write {}", destination.string());
+  }
+  return file;
+}
+
+}  // namespace
+
+std::vector<Sequence> list_unaudited_sequences(const fs::path& directory,
+                                               std::span<const CompletedRequest> requests) {
   const AuditedRequests audited_requests = read_audited_requests({&directory, 1});
   // The sequence of a kill rises once the engines have confirmed it.
   std::set<RequestId> audited_ids;
   for (const auto& [sequence, key] : audited_requests) {
     audited_ids.insert(key.id);
   }
+  std::set<Sequence> sequences;
   for (const CompletedRequest& request : requests) {
     if (request.sequence != Sequence{} && !audited_requests.contains(request.sequence) &&
         !audited_ids.contains(request.request_id)) {
-      return make_error("no other has the audit record of the action at sequence {}",
-                        request.sequence);
+      sequences.insert(request.sequence);
     }
   }
-  return {};
+  return {sequences.begin(), sequences.end()};
 }
 
-}  // namespace
+Result<std::vector<std::string>> salvage_audit_files(const fs::path& source, AuditSizes min_sizes,
+                                                     const fs::path& destination) {
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(destination));
+  std::vector<std::string> losses;
+  for (const fs::path& path : list_audit_files(source)) {
+    const std::string name = path.filename();
+    const auto file = copy_intact_lines(path, destination / name);
+    KESTREL_RETURN_IF_ERROR(file);
+    if (file->first_corrupt_offset) {
+      // A line must have the same offset in every file of one name.
+      fs::rename(destination / name, destination / ("salvaged-" + name));
+      losses.push_back(fmt::format("the audit file {} has a corrupt line at byte {}", name,
+                                   *file->first_corrupt_offset));
+    }
+    if (file->size < min_sizes[name]) {
+      losses.push_back(
+          fmt::format("the audit file {} ends at byte {}, but was synced through byte {}", name,
+                      file->size, min_sizes[name]));
+    }
+    min_sizes.erase(name);
+  }
+  for (const auto& [name, size] : min_sizes) {
+    losses.push_back(fmt::format("the audit file {} is missing", name));
+  }
+  return losses;
+}
 
 Result<> merge_audit_files(std::span<const fs::path> sources, const fs::path& destination) {
   KESTREL_RETURN_IF_ERROR(create_durable_directories(destination));
@@ -233,17 +287,19 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
       }
     }
     KESTREL_RETURN_IF_ERROR(merge_audit_files(sources, destination));
-    const auto result =
+    const auto sequences =
         unread_names.empty()
-            ? Result<>{}
-            : check_has_outcomes(destination, state.next_genesis.completed_requests);
-    if (result) {
+            ? std::vector<Sequence>{}
+            : list_unaudited_sequences(destination, state.next_genesis.completed_requests);
+    if (sequences.empty()) {
       fs::remove_all(staging_path);
       return unread_names;
     }
     if (attempt == kMaxAttemptCount) {
-      return make_error("cannot read the admin node {}, and {}", fmt::join(unread_names, " or "),
-                        result.error().message);
+      return make_error(
+          "cannot read the admin node {}, and no other has the audit record of the action at "
+          "sequence {}",
+          fmt::join(unread_names, " or "), sequences.front());
     }
     std::this_thread::sleep_for(kRetryInterval);
   }

@@ -7,6 +7,7 @@
 #include "cluster/local_cluster.h"
 #include "recovery/journal_tail.h"
 #include "recovery/surviving_state.h"
+#include "recovery/synced_position.h"
 
 // The audit record in backups and new generations. File system errors are exceptions.
 
@@ -16,6 +17,16 @@ namespace kestrel {
 /// intact. Fails if there is none, or if two intact copies differ. `destination` may be a source.
 [[nodiscard]] Result<> merge_audit_files(std::span<const std::filesystem::path> sources,
                                          const std::filesystem::path& destination);
+
+/// Writes the intact lines of the only copy, `source`, to the new directory `destination`. Returns
+/// a description of each file that has a corrupt line, or is shorter than in `min_sizes`.
+[[nodiscard]] Result<std::vector<std::string>> salvage_audit_files(
+    const std::filesystem::path& source, AuditSizes min_sizes,
+    const std::filesystem::path& destination);
+
+/// Returns the sequence of each of `requests` whose outcome `directory` lacks.
+[[nodiscard]] std::vector<Sequence> list_unaudited_sequences(
+    const std::filesystem::path& directory, std::span<const CompletedRequest> requests);
 
 /// Adds an audit file to `directory`. A record that another file has too is listed once.
 [[nodiscard]] Result<> write_kill_records(const std::filesystem::path& directory,

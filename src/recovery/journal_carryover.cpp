@@ -37,11 +37,19 @@ class JournalSources {
  public:
   /// Prefers the source at `first_index`, and then the following ones.
   static Result<JournalSources> open(const SurvivingState& state, std::size_t first_index = 0) {
-    JournalSources sources{state};
+    JournalSources sources{state.unjournaled_events};
     for (std::size_t count = 0; count < state.sources.size(); ++count) {
       KESTREL_RETURN_IF_ERROR(sources.add_directory(
           state.sources[(first_index + count) % state.sources.size()].directory));
     }
+    return sources;
+  }
+
+  /// Reads `directory` alone, in which only events through `max_trimmed_sequence` count as trimmed.
+  static Result<JournalSources> open(const fs::path& directory, Sequence max_trimmed_sequence) {
+    JournalSources sources{EventSpan{}};
+    KESTREL_RETURN_IF_ERROR(sources.add_directory(directory));
+    sources.trimmed_sequence_ = std::min(sources.trimmed_sequence_, max_trimmed_sequence);
     return sources;
   }
 
@@ -121,12 +129,13 @@ class JournalSources {
   }
 
  private:
-  explicit JournalSources(const SurvivingState& state) : log_events_{state.unjournaled_events} {}
+  explicit JournalSources(EventSpan log_events) : log_events_{log_events} {}
 
-  /// Returns whether the closed file `name` exists, and no open one is replacing it.
+  /// Returns whether the closed file `name` exists, no open one is replacing it, and the log has no
+  /// event that it lacks.
   [[nodiscard]] bool is_final_file(DiskReader& disk, const std::string& name,
                                    SequenceRange range) const {
-    return disk.open_file(name) &&
+    return find_log_hole_end(range.after + 1) >= range.last && disk.open_file(name) &&
            !disk.open_file(layout_->format_name(range.last, JournalFileKind::kOpen));
   }
 
@@ -237,19 +246,29 @@ Result<> write_journals(JournalSources& sources, JournalLayout layout, const Gen
   return JournalCatalog::store_progress(**disk, {trimmed_sequence});
 }
 
-}  // namespace
-
-Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state, Sequence after) {
-  auto sources = JournalSources::open(state);
+Result<std::vector<SequenceRange>> list_holes(Result<JournalSources> sources,
+                                              const Genesis& next_genesis, Sequence after) {
   KESTREL_RETURN_IF_ERROR(sources);
   std::vector<SequenceRange> holes;
-  for (const Sequence last : state.next_genesis.previous_last_sequences) {
+  for (const Sequence last : next_genesis.previous_last_sequences) {
     if (last > after) {
       KESTREL_RETURN_IF_ERROR(
           sources->find_holes({std::max(after, get_generation_prefix(last).after), last}, holes));
     }
   }
   return holes;
+}
+
+}  // namespace
+
+Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state) {
+  return list_holes(JournalSources::open(state), state.next_genesis, {});
+}
+
+Result<std::vector<SequenceRange>> find_carried_holes(const fs::path& directory,
+                                                      const Genesis& next_genesis, Sequence after) {
+  return list_holes(JournalSources::open(directory, next_genesis.day_start_sequence), next_genesis,
+                    after);
 }
 
 Result<> carry_over_journals(const ClusterConfig& config, const SurvivingState& state,

@@ -10,15 +10,17 @@ namespace kestrel {
 /// How a closed journal file reaches a new generation.
 enum class JournalTransfer : std::uint8_t {
   kCopy,  // From a source in which every event is readable.
-  /// Unread, and as a hard link if the file system is the same. The only source must have no
-  /// further use. The replica's scrub finds any damage.
+  /// Unread, and as a hard link if the file system is the same, unless it lacks an event that the
+  /// log has. The only source must have no further use. The replica's scrub finds any damage.
   kLink,
 };
 
-/// Reads every surviving event after `after`, and returns the ranges that no source has and none
-/// has trimmed.
-[[nodiscard]] Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state,
-                                                                    Sequence after = {});
+/// Reads every surviving event, and returns the ranges that no source has and none has trimmed.
+[[nodiscard]] Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state);
+/// As above, for the events after `after` in the result of carry_over_journals. A trimmed event of
+/// the current day is a hole.
+[[nodiscard]] Result<std::vector<SequenceRange>> find_carried_holes(
+    const std::filesystem::path& directory, const Genesis& next_genesis, Sequence after);
 
 /// Fills the new `directory` with the trade journals of all generations that precede
 /// `state.next_genesis`, through their surviving sequences. Each event comes from a source that has

@@ -363,8 +363,8 @@ std::vector<std::string> describe_unidentified_actions(const SurvivingState& sta
   return descriptions;
 }
 
-Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state,
-                          JournalTransfer transfer) {
+Result<fs::path> stage_generation(const LocalCluster& cluster, const SurvivingState& state,
+                                  JournalTransfer transfer) {
   const Deployment& deployment = cluster.get_deployment();
   const unsigned generation = state.next_genesis.generation;
   const std::vector<fs::path> directories = list_sequencer_directories(cluster);
@@ -384,6 +384,11 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
       write_genesis(get_staging_record_path(deployment, generation), state.next_genesis));
   KESTREL_RETURN_IF_ERROR(
       write_genesis(get_archive_path(deployment.genesis_path, generation), state.next_genesis));
+  return get_staging_path(directories.front(), generation);
+}
+
+Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state) {
+  KESTREL_RETURN_IF_ERROR(stage_generation(cluster, state, JournalTransfer::kCopy));
   return install_generation(cluster, state.next_genesis);
 }
 

@@ -29,10 +29,14 @@ struct GenerationSources {
 /// Returns a warning for each of `state.unidentified_sequences`.
 [[nodiscard]] std::vector<std::string> describe_unidentified_actions(const SurvivingState& state);
 
-/// Gives this host's sequencer replicas the surviving trade journals, and calls install_generation.
-/// The replicas of other hosts copy them once they run.
-[[nodiscard]] Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state,
-                                        JournalTransfer transfer = JournalTransfer::kCopy);
+/// Writes the surviving trade journals for this host's sequencer replicas, and returns the first
+/// one's directory. No node uses them before install_generation.
+[[nodiscard]] Result<std::filesystem::path> stage_generation(const LocalCluster& cluster,
+                                                             const SurvivingState& state,
+                                                             JournalTransfer transfer);
+
+/// Stages and installs it. The replicas of other hosts copy the journals once they run.
+[[nodiscard]] Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state);
 
 /// Archives the current genesis and this host's data directories, and installs `next_genesis`.
 /// No old data is deleted. If it is interrupted, no node can start until it has been repeated.

@@ -8,6 +8,7 @@
 #include "cluster/layout_changes.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
+#include "config/secrets.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 #include "recovery/audit_files.h"
@@ -127,7 +128,25 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   KESTREL_RETURN_IF_ERROR(lost_ranges);
   KESTREL_RETURN_IF_ERROR(check_generation_is_known(
       plan->cluster.get_deployment(), plan->genesis.generation, options.min_generation));
-  return install_restore(*plan, backup_directory, JournalTransfer::kCopy, *lost_ranges);
+  const auto staged = stage_restore(*plan, backup_directory, backup_directory / kBackupAuditName,
+                                    JournalTransfer::kCopy, *lost_ranges);
+  KESTREL_RETURN_IF_ERROR(staged);
+  return install_restore(*plan).map([&] { return staged->summary; });
+}
+
+/// The cluster may have retired the source's secrets since, which nothing here can reveal.
+Result<> restore_secrets(Deployment deployment, const fs::path& source) {
+  copy_regular_file(source / kSecretsName, deployment.secrets_path);
+  fs::permissions(deployment.secrets_path, kPrivateFileMode);
+  KESTREL_RETURN_IF_ERROR(read_secrets(deployment));
+  reset_access_secrets(deployment);
+  return write_secrets(std::move(deployment));
+}
+
+Error add_retry_advice(const Error& error) {
+  return {
+      fmt::format("{}; correct that, empty any data directory that remains, and repeat the restore",
+                  error.message)};
 }
 
 }  // namespace
@@ -176,27 +195,28 @@ Result<RestorePlan> plan_restore(const fs::path& source, const fs::path& directo
   return RestorePlan{std::move(*cluster), std::move(*genesis), std::move(*state)};
 }
 
-Result<BackupSummary> install_restore(const RestorePlan& plan, const fs::path& source,
-                                      JournalTransfer transfer,
-                                      std::span<const SequenceRange> lost_ranges) {
+Result<StagedRestore> stage_restore(const RestorePlan& plan, const fs::path& source,
+                                    const fs::path& audit_directory, JournalTransfer transfer,
+                                    std::span<const SequenceRange> lost_ranges) {
   const Deployment& deployment = plan.cluster.get_deployment();
   BackupSummary summary = make_summary(plan.state, lost_ranges);
   std::ranges::copy(describe_unidentified_actions(plan.state),
                     std::back_inserter(summary.warnings));
-  KESTREL_RETURN_IF_ERROR(restore_audit_record(plan.cluster, source / kBackupAuditName, summary));
+  KESTREL_RETURN_IF_ERROR(restore_audit_record(plan.cluster, audit_directory, summary));
   for (const fs::path& path : {deployment.secrets_path, deployment.genesis_path}) {
     KESTREL_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
   }
-  copy_regular_file(source / kSecretsName, deployment.secrets_path);
-  fs::permissions(deployment.secrets_path, kPrivateFileMode);
+  KESTREL_RETURN_IF_ERROR(restore_secrets(deployment, source));
   copy_credentials(source, deployment.get_directory());
   KESTREL_RETURN_IF_ERROR(sync_file_system(deployment.get_directory()));
-  if (const auto result = start_generation(plan.cluster, plan.state, transfer); !result) {
-    return make_error(
-        "{}; correct that, empty any data directory that remains, and repeat the restore",
-        result.error().message);
-  }
-  return summary;
+  const auto directory =
+      stage_generation(plan.cluster, plan.state, transfer).map_error(add_retry_advice);
+  KESTREL_RETURN_IF_ERROR(directory);
+  return StagedRestore{std::move(summary), *directory};
+}
+
+Result<> install_restore(const RestorePlan& plan) {
+  return install_generation(plan.cluster, plan.state.next_genesis).map_error(add_retry_advice);
 }
 
 }  // namespace kestrel

@@ -39,8 +39,17 @@ struct RestorePlan {
                                                const LaunchOptions& options,
                                                unsigned min_generation);
 
-[[nodiscard]] Result<BackupSummary> install_restore(
-    const RestorePlan& plan, const std::filesystem::path& source, JournalTransfer transfer,
-    std::span<const SequenceRange> lost_ranges = {});
+struct StagedRestore {
+  BackupSummary summary;
+  std::filesystem::path journal_directory;  // See stage_generation.
+};
+
+/// Writes everything but the genesis, without which no node starts.
+[[nodiscard]] Result<StagedRestore> stage_restore(const RestorePlan& plan,
+                                                  const std::filesystem::path& source,
+                                                  const std::filesystem::path& audit_directory,
+                                                  JournalTransfer transfer,
+                                                  std::span<const SequenceRange> lost_ranges = {});
+[[nodiscard]] Result<> install_restore(const RestorePlan& plan);
 
 }  // namespace kestrel

@@ -1,5 +1,6 @@
 #include "recovery/standby_process.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
@@ -23,11 +24,13 @@
 #include "recovery/new_generation.h"
 #include "recovery/promotion_record.h"
 #include "recovery/restore.h"
+#include "recovery/standby_scrub.h"
 #include "recovery/synced_position.h"
 #include "standby/copy_source.h"
 #include "standby/follower.h"
 #include "standby/source_tracker.h"
 #include "storage/posix_disk.h"
+#include "storage/posix_open_file.h"
 
 namespace kestrel {
 namespace {
@@ -55,16 +58,25 @@ std::uint64_t count_entries(Bytes entries) {
   return count;
 }
 
+Result<std::unique_ptr<Disk>> open_copy_disk(const Deployment& deployment) {
+  const fs::path directory = deployment.get_directory() / kBackupSequencerName;
+  return open_posix_disk(directory, directory / "marker");
+}
+
 /// Connects a Follower to the network, the clock and the operator.
 class StandbyProcess {
  public:
   StandbyProcess(const Deployment& deployment, const Genesis& genesis, std::unique_ptr<Disk> disk,
-                 std::optional<SyncedPosition> recorded_position, admin::AuditStore& audit_store)
+                 std::optional<SyncedPosition> recorded_position, admin::AuditStore& audit_store,
+                 AuditSizes recorded_audit_sizes, std::string config_fingerprint)
       : deployment_{deployment},
         genesis_{genesis},
         audit_store_{audit_store},
         disk_{std::move(disk)},
-        recorded_position_{recorded_position} {}
+        recorded_position_{recorded_position},
+        recorded_audit_sizes_{std::move(recorded_audit_sizes)} {
+    progress_.config_fingerprint = std::move(config_fingerprint);
+  }
 
   void add_routes(HttpRouter& router) {
     add_status_routes(router, {"standby", "standby"}, metrics_, deployment_.get_directory());
@@ -74,29 +86,30 @@ class StandbyProcess {
         ++audit_request_count_;
         audit_condition_.notify_all();
       }
-      StandbyProgress progress = get_progress();
-      progress.audit_file_sizes = audit_store_.get_file_sizes();
-      return HttpResponse{.body = format_standby_progress(progress)};
+      return HttpResponse{.body = format_standby_progress(get_progress())};
     };
     router.add_route("GET", kStandbyProgressPath,
                      {.handler = serve_progress, .is_persistent = true});
     router.tokens = list_node_tokens(deployment_);
   }
 
-  /// After a promotion it releases the disk's lock, for which the promotion waits.
   void follow_log(const std::stop_token& stop_token) {
     for (Duration delay{}; sleep_unless_stopped(stop_token, delay);) {
+      // A promotion writes its record before it releases the lock.
+      const bool is_promoting = !lock_path(deployment_.get_directory(), O_RDONLY | O_DIRECTORY);
       const auto promotion = read_promotion(deployment_.get_directory() / kPromotionName);
       const MonotonicTime start_time = read_clocks().monotonic;
       Result<> result = promotion.map([](const auto&) {});
-      if (promotion && *promotion) {
-        follower_.reset();
+      if (is_promoting || (promotion && *promotion)) {
+        close_follower();
         disk_.reset();
+        result = is_promoting ? make_error("a promotion has locked the directory") : result;
       } else if (promotion) {
         result = copy_next_part();
-        if (auto record_result = record_synced_position(); !record_result) {
-          follower_.reset();  // Its sequence must not be reported.
-          result = std::move(record_result);
+        if (auto disk_result = record_synced_position().and_then([&] { return update_scrub(); });
+            !disk_result) {
+          close_follower();  // Its sequence must not be reported.
+          result = std::move(disk_result);
         }
       }
       delay = result ? start_time + kMinRequestInterval - read_clocks().monotonic : kRetryInterval;
@@ -111,7 +124,8 @@ class StandbyProcess {
     while (!stop_token.stop_requested() && !progress_.promotion) {
       const std::uint64_t request_count = audit_request_count_;
       lock.unlock();
-      const bool is_copied = admin::copy_audit_files(deployment_, node, audit_store_).has_value();
+      const Result<> copy_result = admin::copy_audit_files(deployment_, node, audit_store_);
+      const bool is_copied = record_audit_sizes() && copy_result;
       sleep_unless_stopped(stop_token, is_copied ? kMinRequestInterval : kRetryInterval);
       lock.lock();
       is_audit_copied_[node.id] = is_copied;
@@ -156,7 +170,9 @@ class StandbyProcess {
 
   Result<> copy_next_part() {
     if (!disk_) {
-      return make_error("the promotion record was removed; restart the standby to follow again");
+      auto disk = open_copy_disk(deployment_);
+      KESTREL_RETURN_IF_ERROR(disk);
+      disk_ = std::move(*disk);
     }
     if (!follower_) {
       auto follower = Follower::open(*disk_, deployment_.cluster, genesis_);
@@ -170,6 +186,46 @@ class StandbyProcess {
       tracker_.on_failure();
       return make_error("{}: {}", format_node_name(node.id), result.error().message);
     }
+    return {};
+  }
+
+  void close_follower() {
+    scrub_.stop_thread();
+    follower_.reset();
+  }
+
+  Result<> update_scrub() {
+    if (!follower_ || !follower_->is_following_log()) {
+      scrub_.stop_thread();
+      return {};
+    }
+    const StandbyScrub::Damage damage = scrub_.take_damage();
+    if (damage != StandbyScrub::Damage::kNone) {
+      scrub_.stop_thread();
+      KESTREL_RETURN_IF_ERROR(follower_->replace_log());
+    }
+    if (damage == StandbyScrub::Damage::kOpenJournalFile) {
+      close_follower();
+    } else {
+      scrub_.follow_progress(*disk_, *follower_);
+    }
+    return {};
+  }
+
+  /// Reports the audit files' sizes once they are recorded.
+  Result<> record_audit_sizes() {
+    const std::scoped_lock record_lock{audit_record_mutex_};
+    const AuditSizes sizes = audit_store_.get_file_sizes();
+    AuditSizes highest_sizes = recorded_audit_sizes_;
+    for (const auto& [name, size] : sizes) {
+      highest_sizes[name] = std::max(highest_sizes[name], size);
+    }
+    if (highest_sizes != recorded_audit_sizes_) {
+      KESTREL_RETURN_IF_ERROR(write_synced_audit_sizes(deployment_.get_directory(), highest_sizes));
+      recorded_audit_sizes_ = std::move(highest_sizes);
+    }
+    const std::scoped_lock lock{mutex_};
+    progress_.audit_file_sizes = sizes;
     return {};
   }
 
@@ -221,7 +277,7 @@ class StandbyProcess {
     }
     const MonotonicTime apply_time = read_clocks().monotonic;
     if (auto result = follower_->apply_reply(*header, payload); !result) {
-      follower_.reset();
+      close_follower();
       return result;
     }
     apply_microseconds_.add((read_clocks().monotonic - apply_time) / 1us);
@@ -242,9 +298,7 @@ class StandbyProcess {
       link.client.emplace(format_node_url(deployment_, node), list_node_tokens(deployment_).front(),
                           link.timeout_factor * kRequestTimeout);
     }
-    auto body = link.client->send_request(
-        {"POST", kCopyPath, std::string{reinterpret_cast<const char*>(&request), sizeof(request)},
-         "application/octet-stream"});
+    auto body = link.client->send_request(make_http_request(request));
     if (const int factor = body ? 1 : std::min(2 * link.timeout_factor, kMaxTimeoutFactor);
         std::exchange(link.timeout_factor, factor) != factor) {
       link.client.reset();
@@ -285,6 +339,9 @@ class StandbyProcess {
   std::optional<Transfer> prefetch_;       // The expected next request.
   unsigned next_recorded_generation_ = 0;
 
+  std::mutex audit_record_mutex_;  // Guards the next member and its file.
+  AuditSizes recorded_audit_sizes_;
+
   std::mutex mutex_;  // Guards the next five members.
   StandbyProgress progress_{.genesis_id = genesis_.id, .files = summarize_files(deployment_)};
   std::optional<MonotonicTime> current_time_;
@@ -307,6 +364,8 @@ class StandbyProcess {
       "standby_received_checkpoints_total", "Times the source had trimmed the next log entry");
   Metric& failure_count_ =
       metrics_.add_counter("standby_failures_total", "Failed requests and disk operations");
+  StandbyScrub scrub_{deployment_, genesis_, audit_store_,
+                      metrics_};  // Of the thread in follow_log.
 };
 
 }  // namespace
@@ -337,6 +396,11 @@ Result<> add_standby_route(NodeRuntime& runtime) {
   return {};
 }
 
+HttpRequest make_http_request(const CopyRequest& request) {
+  return {"POST", kCopyPath, std::string{reinterpret_cast<const char*>(&request), sizeof(request)},
+          "application/octet-stream"};
+}
+
 Result<Deployment> load_standby_deployment(const fs::path& directory) {
   auto deployment = load_layout(directory);
   KESTREL_RETURN_IF_ERROR(deployment);
@@ -364,8 +428,7 @@ Result<> run_standby(const fs::path& directory) {
                       directory.string());
   }
   const JsonLogging logging{"standby"};
-  const fs::path log_directory = deployment->get_directory() / kBackupSequencerName;
-  auto disk = open_posix_disk(log_directory, log_directory / "marker");
+  auto disk = open_copy_disk(*deployment);
   KESTREL_RETURN_IF_ERROR(disk);
   KESTREL_RETURN_IF_ERROR(
       replace_whole_file(deployment->get_directory() / kStandbyMarkName, "", kPublicFileMode));
@@ -373,8 +436,13 @@ Result<> run_standby(const fs::path& directory) {
   KESTREL_RETURN_IF_ERROR(audit);
   const auto recorded_position = read_synced_position(deployment->get_directory());
   KESTREL_RETURN_IF_ERROR(recorded_position);
+  const auto audit_sizes = read_synced_audit_sizes(deployment->get_directory());
+  KESTREL_RETURN_IF_ERROR(audit_sizes);
+  const auto config_fingerprint = compute_config_fingerprint(*deployment);
+  KESTREL_RETURN_IF_ERROR(config_fingerprint);
 
-  StandbyProcess process{*deployment, *genesis, std::move(*disk), *recorded_position, **audit};
+  StandbyProcess process{*deployment, *genesis,     std::move(*disk),   *recorded_position,
+                         **audit,     *audit_sizes, *config_fingerprint};
   HttpServer server;
   process.add_routes(server.get_router());
   KESTREL_RETURN_IF_ERROR(server.start(deployment->standby.address, deployment->standby.port));

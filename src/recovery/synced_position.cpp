@@ -1,5 +1,6 @@
 #include "recovery/synced_position.h"
 
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "config/whole_file.h"
@@ -10,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFileName = "synced-position";
+constexpr const char* kAuditSizesName = "synced-audit-sizes";
 
 }  // namespace
 
@@ -31,6 +33,25 @@ Result<std::optional<SyncedPosition>> read_synced_position(const fs::path& stand
 Result<> write_synced_position(const fs::path& standby_directory, SyncedPosition position) {
   return replace_whole_file(standby_directory / kFileName,
                             fmt::format("{} {}\n", position.log_index, position.sequence),
+                            kPublicFileMode);
+}
+
+Result<AuditSizes> read_synced_audit_sizes(const fs::path& standby_directory) {
+  const fs::path path = standby_directory / kAuditSizesName;
+  if (std::error_code error; !fs::exists(path, error) && !error) {
+    return AuditSizes{};
+  }
+  const auto text = read_whole_file(path);
+  KESTREL_RETURN_IF_ERROR(text);
+  const auto sizes = nlohmann::json::parse(*text, nullptr, false);
+  if (!sizes.is_object() || !std::ranges::all_of(sizes, &nlohmann::json::is_number_unsigned)) {
+    return make_error("{} does not hold the sizes of the audit files", path.string());
+  }
+  return sizes.get<AuditSizes>();
+}
+
+Result<> write_synced_audit_sizes(const fs::path& standby_directory, const AuditSizes& sizes) {
+  return replace_whole_file(standby_directory / kAuditSizesName, nlohmann::json(sizes).dump(),
                             kPublicFileMode);
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "core/ids.h"
 #include "core/result.h"
@@ -20,5 +22,13 @@ struct SyncedPosition {
     const std::filesystem::path& standby_directory);
 [[nodiscard]] Result<> write_synced_position(const std::filesystem::path& standby_directory,
                                              SyncedPosition position);
+
+/// The same for the audit record: the highest size that the standby has reported, by file name.
+using AuditSizes = std::map<std::string, std::uint64_t>;
+
+[[nodiscard]] Result<AuditSizes> read_synced_audit_sizes(
+    const std::filesystem::path& standby_directory);
+[[nodiscard]] Result<> write_synced_audit_sizes(const std::filesystem::path& standby_directory,
+                                                const AuditSizes& sizes);
 
 }  // namespace kestrel

@@ -73,7 +73,16 @@ Result<> Follower::apply_reply(const ReplyHeader& header, Bytes payload) {
   } else {
     return make_error("a reply of kind {} does not answer the request", to_underlying(header.kind));
   }
-  return journal_.trim_through(std::min(header.trimmed_sequence, checkpoint_sequence_));
+  // A promotion continues this state's day, which the source may have ended and trimmed.
+  const Sequence day_start = sequencer_.get_trading_day().start_sequence.value_or(Sequence{});
+  return journal_.trim_through(
+      std::min({header.trimmed_sequence, checkpoint_sequence_, day_start}));
+}
+
+Result<> Follower::replace_log() {
+  KESTREL_RETURN_IF_ERROR(store_state());
+  KESTREL_RETURN_IF_ERROR(remove_segments_from(disk_, 0));
+  return take_checkpoint();
 }
 
 // It is stored only once the journal reaches it, so that no promotion finds a hole before it.
@@ -100,6 +109,7 @@ Result<> Follower::start_when_journal_is_complete() {
   }
   if (const auto image = std::exchange(received_checkpoint_, std::nullopt)) {
     KESTREL_RETURN_IF_ERROR(store_checkpoint(image->get_cursor().index, image->bytes));
+    KESTREL_RETURN_IF_ERROR(remove_segments_from(disk_, 0));  // A gap would follow them.
   }
   const auto log_end = replay_stored_log(disk_, machine_);
   KESTREL_RETURN_IF_ERROR(log_end);
@@ -138,18 +148,18 @@ Result<> Follower::append_entries(Bytes entries) {
 }
 
 Result<> Follower::take_checkpoint() {
-  if (log_end_.index > checkpoint_index_) {
-    CheckpointWriter image;
-    CheckpointImage::write_header(image, log_end_, {});
-    machine_.save_state(image);
-    KESTREL_RETURN_IF_ERROR(store_checkpoint(log_end_.index, image.take_bytes()));
-  } else {
-    KESTREL_RETURN_IF_ERROR(journal_.sync());
-  }
+  KESTREL_RETURN_IF_ERROR(log_end_.index > checkpoint_index_ ? store_state() : journal_.sync());
   segment_start_ = log_end_;
   synced_sequence_ = sequencer_.get_sequencer().get_state().get_last_sequence();
   checkpoint_sequence_ = synced_sequence_;
   return {};
+}
+
+Result<> Follower::store_state() {
+  CheckpointWriter image;
+  CheckpointImage::write_header(image, log_end_, {});
+  machine_.save_state(image);
+  return store_checkpoint(log_end_.index, image.take_bytes());
 }
 
 /// Like a replica, it keeps the previous checkpoint and the log after that.

@@ -12,6 +12,12 @@
 
 namespace kestrel::standby {
 
+/// What a Follower's disk must have.
+struct SyncedExtent {
+  std::uint64_t log_index = 0;
+  Sequence journal_sequence{};  // The log has the later events.
+};
+
 /// Keeps a disk in the format of a sequencer replica's, without a vote: it applies the committed
 /// entries, and writes its own log, checkpoints and trade journal. It has no clock and no socket.
 ///
@@ -30,6 +36,15 @@ class Follower {
   /// Takes the reply to the newest request, from any replica of the same genesis.
   [[nodiscard]] Result<> apply_reply(const ReplyHeader& header, Bytes payload);
 
+  /// Replaces the stored log, which may be corrupt, by a checkpoint. Requires is_following_log().
+  [[nodiscard]] Result<> replace_log();
+
+  /// Returns false while the journal is being filled up to a checkpoint.
+  [[nodiscard]] bool is_following_log() const { return get_missing_range().is_empty(); }
+  [[nodiscard]] SyncedExtent get_synced_extent() const {
+    return {log_end_.index, checkpoint_sequence_};
+  }
+  [[nodiscard]] JournalLayout get_journal_layout() const { return journal_.get_layout(); }
   /// Returns the end of a whole match or action.
   [[nodiscard]] Sequence get_synced_sequence() const { return synced_sequence_; }
   /// Returns the index of the last synced log entry.
@@ -45,6 +60,7 @@ class Follower {
   Result<> start_when_journal_is_complete();
   Result<> append_entries(Bytes entries);
   Result<> take_checkpoint();
+  Result<> store_state();
   Result<> store_checkpoint(std::uint64_t index, Bytes image);
 
   Disk& disk_;

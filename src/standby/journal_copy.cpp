@@ -7,6 +7,21 @@
 
 namespace kestrel::standby {
 
+Result<> visit_blocks(Bytes blocks, SequenceRange range,
+                      const std::function<Result<>(EventSpan)>& visit_events) {
+  std::vector<StreamEvent> events;
+  while (!blocks.empty()) {
+    const auto header = parse_block(blocks, range);
+    if (!header) {
+      return make_error("a journal block after sequence {} is invalid", range.after);
+    }
+    KESTREL_RETURN_IF_ERROR(decode_block(blocks, header->first, SIZE_MAX, events));
+    KESTREL_RETURN_IF_ERROR(visit_events(events));
+    blocks = blocks.subspan(header->get_block_size());
+  }
+  return {};
+}
+
 Result<JournalCopy> JournalCopy::open(Disk& disk, const ClusterConfig& config,
                                       const Genesis& genesis) {
   const auto names = disk.list_files();
@@ -45,16 +60,8 @@ Result<> JournalCopy::append_events(EventSpan events) {
 
 Result<> JournalCopy::append_blocks(Bytes blocks, Sequence covered_sequence) {
   const SequenceRange range = get_missing_range(covered_sequence);
-  std::vector<StreamEvent> events;
-  while (!blocks.empty()) {
-    const auto header = parse_block(blocks, range);
-    if (!header) {
-      return make_error("a journal block after sequence {} is invalid", range.after);
-    }
-    KESTREL_RETURN_IF_ERROR(decode_block(blocks, header->first, SIZE_MAX, events));
-    KESTREL_RETURN_IF_ERROR(append_events(events));
-    blocks = blocks.subspan(header->get_block_size());
-  }
+  KESTREL_RETURN_IF_ERROR(
+      visit_blocks(blocks, range, std::bind_front(&JournalCopy::append_events, this)));
   KESTREL_RETURN_IF_ERROR(writer_.skip_through(range.last));
   if (ranges_.size() == 1 || range.last < ranges_.front().last) {
     return {};

@@ -1,12 +1,18 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "core/cluster_config.h"
 #include "core/reference_data.h"
 #include "stream/journal/trade_journal_writer.h"
 
 namespace kestrel::standby {
+
+/// Passes the events of each block in the payload of ReplyKind::kEvents to `visit_events`. Fails at
+/// a block that is corrupt or outside `range`.
+[[nodiscard]] Result<> visit_blocks(Bytes blocks, SequenceRange range,
+                                    const std::function<Result<>(EventSpan)>& visit_events);
 
 /// A standby's trade journal, which it writes in ascending order: the earlier generations of the
 /// genesis, and then the current one. Every method blocks. After a failure, open it again.
@@ -19,6 +25,8 @@ class JournalCopy {
   /// Returns the next missing events of one generation, or an empty range if the journal is
   /// complete through `last`, a sequence of the current generation.
   [[nodiscard]] SequenceRange get_missing_range(Sequence last) const;
+
+  [[nodiscard]] JournalLayout get_layout() const { return layout_; }
 
   /// Ignores the events that it has.
   [[nodiscard]] Result<> append_events(EventSpan events);

@@ -13,10 +13,12 @@ pytest.register_assert_rewrite("support")
 from kestrel_client import format_price  # noqa: E402
 from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
 from support.fix import Adapter  # noqa: E402
+from support.hosts import draw_loopback_network  # noqa: E402
 from support.recovery import remove_generation_markers  # noqa: E402
 from support.risk_desk import RiskDesk  # noqa: E402
 from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
 from support.sites import SiteNetwork  # noqa: E402
+from support.standby import FENCE_OPTION, LossStatement, Standby  # noqa: E402
 
 # No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
 LONG_TIMEOUTS = [f"{name}=600s" for name in [
@@ -131,3 +133,30 @@ def fix_adapter(start_exchange, request):
     adapter = Adapter(start_exchange(), ["--client-transport", getattr(request, "param", "tcp")])
     yield adapter
     adapter.close()
+
+
+@pytest.fixture
+def start_with_standby(start_exchange, tmp_path):
+    """Return a function that returns a running cluster, and its standby without a process."""
+    with contextlib.ExitStack() as stack:
+        def start_cluster(*settings):
+            cluster = start_exchange(f"standby.address={draw_loopback_network()}.1", *settings)
+            return cluster, stack.enter_context(Standby(cluster, tmp_path / "standby"))
+
+        yield start_cluster
+
+
+@pytest.fixture
+def promote_standby(watch_directory, tmp_path):
+    """Return a function that ends the old cluster, and returns the new one and the statement."""
+    def replace_cluster(cluster, standby):
+        cluster.run_command("down", "--force")
+        directory = tmp_path / "promoted"
+        output = standby.run_promotion(directory, [f"{draw_loopback_network()}.1"],
+                                       FENCE_OPTION).stdout
+        watch_directory(directory)
+        promoted_cluster = Cluster(directory)
+        promoted_cluster.start_nodes()
+        return promoted_cluster, LossStatement.parse(output)
+
+    return replace_cluster

@@ -142,7 +142,9 @@ def test_other_hosts_copy_the_restored_journal(init_exchange, watch_directory, t
     hosts.run_command("a", "restore", tmp_path / "backup")
     for name in "bc":
         shutil.rmtree(hosts.directories[name] / "data")
-        shutil.copy(hosts.directories["a"] / "genesis.bin", hosts.directories[name])
+    for directory in hosts.directories["b"], hosts.directories["c"], hosts.cluster.directory:
+        for file_name in "genesis.bin", "secrets.toml":
+            shutil.copy(hosts.directories["a"] / file_name, directory)
     hosts.start_nodes("abc")
     hosts.run_command("a", "down", "--force")
     assert RiskDesk(hosts.cluster).export_trades() == trades

@@ -82,19 +82,20 @@ def test_repeat_returns_its_secret_after_password_key_has_changed(cluster, desk,
     assert [result[key] for result, key in results if result["duplicate"]] == secrets
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/restore-retired-token.md")
-def test_restore_brings_back_no_retired_admin_token(cluster, tmp_path):
-    retired_token = cluster.admin_token
+@pytest.mark.parametrize("name", ["cluster_key", "admin_token"])
+def test_restore_brings_back_no_retired_secret(cluster, tmp_path, name):
+    retired_tokens = [cluster.node_token, cluster.admin_token]
+    take_step(cluster, name, "add")
+    retired_values = [cluster.secrets[name], cluster.secrets["next"][name]]
     cluster.run_command("backup", tmp_path / "backup")
-    for step in ("add", "activate", "retire"):
-        take_step(cluster, "admin_token", step)
+    for step in ("activate", "retire"):
+        take_step(cluster, name, step)
     restore_backup(cluster, tmp_path / "backup", stays_halted=True)
-    status, _ = cluster.nodes["admin-0"].send_request("GET", "/api/v1/day/show",
-                                                      token=retired_token)[:2]
-    if status == 200:
-        pytest.fail("the restored cluster accepts the retired admin_token")
-    assert status == 401
+    secrets_text = (cluster.directory / "secrets.toml").read_text()
+    assert not any(value in secrets_text for value in retired_values)
+    statuses = [cluster.nodes["admin-0"].send_request("GET", "/stalls", token=token)[0]
+                for token in [*retired_tokens, cluster.node_token, cluster.admin_token]]
+    assert statuses == [401, 401, 200, 200]
 
 
 def test_step_is_refused_out_of_order_or_before_every_node_has_the_last(cluster):

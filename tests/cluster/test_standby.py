@@ -21,53 +21,12 @@ from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, resu
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.sites import SiteHosts
-from support.standby import LossStatement, Standby
+from support.standby import (FENCE_OPTION, LONG_TIMEOUT, LossStatement, Standby, roll_day,
+                             wait_for_trimmed_logs)
 from support.trader import BackgroundLoad, Trader
 from support.waiting import wait_for_value, wait_until
 
-FENCE_OPTION = "--old-site-is-fenced"
-LONG_TIMEOUT = "standby.timeout=600s"
 UNCONFIRMED_EXIT_CODE = 2
-
-
-@pytest.fixture
-def start_with_standby(start_exchange, tmp_path):
-    """Return a function that returns a running cluster, and its standby without a process."""
-    with contextlib.ExitStack() as stack:
-        def start_cluster(*settings):
-            cluster = start_exchange(f"standby.address={draw_loopback_network()}.1", *settings)
-            return cluster, stack.enter_context(Standby(cluster, tmp_path / "standby"))
-
-        yield start_cluster
-
-
-@pytest.fixture
-def promote_standby(watch_directory, tmp_path):
-    """Return a function that ends the old cluster, and returns the new one and the statement."""
-    def replace_cluster(cluster, standby):
-        cluster.run_command("down", "--force")
-        directory = tmp_path / "promoted"
-        output = standby.run_promotion(directory, [f"{draw_loopback_network()}.1"],
-                                       FENCE_OPTION).stdout
-        watch_directory(directory)
-        promoted_cluster = Cluster(directory)
-        promoted_cluster.start_nodes()
-        return promoted_cluster, LossStatement.parse(output)
-
-    return replace_cluster
-
-
-def roll_day(desk):
-    desk.end_day()
-    desk.start_day()
-
-
-def wait_for_trimmed_logs(cluster, account_id):
-    """Trade until every replica has removed each log segment that it has now."""
-    paths = list(cluster.directory.glob("data/sequencer-?/log-*"))
-    session = open_session(cluster, account_id)
-    while any(path.exists() for path in paths):
-        session.fill_sequencer_log(1400)
 
 
 def test_copy_survives_restarts_failovers_trimmed_logs_and_day_rolls(start_with_standby,

@@ -1,6 +1,7 @@
 #include "simulation/simulated_standby.h"
 
 #include "replication/log_replay.h"
+#include "stream/server/journal_catalog.h"
 
 namespace kestrel::simulation {
 
@@ -171,6 +172,11 @@ void SimulatedStandby::check_disk() {
   checks.require(result && last_sequence >= confirmed_sequence_, Check::kStandby,
                  "the standby confirmed sequence {}, but its disk replays to {}{}",
                  confirmed_sequence_, last_sequence, result ? "" : ": " + result.error().message);
+  const Sequence trimmed_sequence = JournalCatalog::load_progress(disk_).trimmed_sequence;
+  const Sequence day_start = sequencer.get_trading_day().start_sequence.value_or(Sequence{});
+  checks.require(trimmed_sequence <= day_start, Check::kStandby,
+                 "the standby has trimmed through sequence {}, but its day starts at {}",
+                 trimmed_sequence, day_start);
   auto journal = TradeJournalReader::open(disk_, scenario.genesis.generation).value();
   const Sequence end = std::max(last_sequence - replayed_count, journal.get_last_sequence());
   for (Sequence after = cluster_.truth.base_sequence; after < end;) {

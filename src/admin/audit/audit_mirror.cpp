@@ -66,6 +66,17 @@ Result<> fetch_lines(const Deployment& deployment, const NodeConfig& peer, const
   return result;
 }
 
+Result<> repair_lines(const Deployment& deployment, std::span<const NodeConfig* const> peers,
+                      AuditStore& store, const std::string& file_name, std::uint64_t offset) {
+  for (const NodeConfig* peer : peers) {
+    if (const auto lines = send_node_request(
+            deployment, *peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout)) {
+      return store.repair_lines(file_name, offset, *lines);
+    }
+  }
+  return make_error("no other admin node supplies the line at offset {}", offset);
+}
+
 }  // namespace
 
 HttpResponse serve_audit_lines(const AuditStore& store, const HttpRequest& request) {
@@ -84,6 +95,29 @@ Result<> verify_audit_files(const Deployment& deployment, const NodeConfig& peer
   return fetch_lines(
       deployment, peer, [] { return AuditStore::FileSizes{}; },
       [](const auto&...) { return Result<>{}; });
+}
+
+AuditRepairCounts repair_audit_files(const Deployment& deployment,
+                                     std::span<const NodeConfig* const> peers, AuditStore& store,
+                                     const std::stop_token& stop_token) {
+  AuditRepairCounts counts;
+  for (const auto& [file_name, size] : store.get_file_sizes()) {
+    for (std::uint64_t offset = 0; offset < size && !stop_token.stop_requested();) {
+      auto lines = store.read_lines(file_name, offset);
+      if (!lines) {
+        spdlog::warn("repairing the audit record: {}", lines.error().message);
+        lines = repair_lines(deployment, peers, store, file_name, offset)
+                    .and_then([&, name = file_name] { return store.read_lines(name, offset); });
+        ++(lines ? counts.repaired_count : counts.failed_count);
+      }
+      if (!lines) {
+        spdlog::error("cannot repair {}: {}", file_name, lines.error().message);
+        break;
+      }
+      offset += lines->size();
+    }
+  }
+  return counts;
 }
 
 AuditMirror::~AuditMirror() {
@@ -199,22 +233,10 @@ void AuditMirror::copy_from_sequencers() {
 
 void AuditMirror::repair_files(const std::stop_token& stop_token) {
   needs_repair_ = false;
-  for (const auto& [file_name, size] : store_.get_file_sizes()) {
-    for (std::uint64_t offset = 0; offset < size && !stop_token.stop_requested();) {
-      auto lines = store_.read_lines(file_name, offset);
-      if (!lines) {
-        spdlog::warn("repairing the audit record: {}", lines.error().message);
-        lines = repair_lines(file_name, offset).and_then([&, name = file_name] {
-          return store_.read_lines(name, offset);
-        });
-      }
-      if (!lines) {
-        spdlog::error("cannot repair {}: {}", file_name, lines.error().message);
-        needs_repair_ = true;
-        break;
-      }
-      offset += lines->size();
-    }
+  const auto deployment = cluster_.load_current_deployment();
+  if (repair_audit_files(*deployment, list_peers(*deployment), store_, stop_token).failed_count >
+      0) {
+    needs_repair_ = true;
   }
 }
 
@@ -332,17 +354,6 @@ Result<> AuditMirror::assess_local_disk() {
   }
   failure_gauge_.set(result ? 0 : 1);
   return result;
-}
-
-Result<> AuditMirror::repair_lines(const std::string& file_name, std::uint64_t offset) {
-  const auto deployment = cluster_.load_current_deployment();
-  for (const NodeConfig* peer : list_peers(*deployment)) {
-    if (const auto lines = send_node_request(
-            *deployment, *peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout)) {
-      return store_.repair_lines(file_name, offset, *lines);
-    }
-  }
-  return make_error("no other admin node supplies the line at offset {}", offset);
 }
 
 // Every peer gets each record before the caller's answer, so that it orders its next one after it.

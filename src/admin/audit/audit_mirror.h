@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 
 #include "admin/audit/audit_store.h"
@@ -24,6 +25,15 @@ inline constexpr const char* kLinesPath = "/internal/v1/audit-lines";
                                         AuditStore& store);
 /// Reads every line that `peer` has. A corrupt one is an error, and makes `peer` start its repair.
 [[nodiscard]] Result<> verify_audit_files(const Deployment& deployment, const NodeConfig& peer);
+
+struct AuditRepairCounts {
+  std::size_t repaired_count = 0;
+  std::size_t failed_count = 0;
+};
+/// Reads every line of `store`, and replaces the corrupt or missing ones by those of `peers`.
+AuditRepairCounts repair_audit_files(const Deployment& deployment,
+                                     std::span<const NodeConfig* const> peers, AuditStore& store,
+                                     const std::stop_token& stop_token);
 
 /// Makes this node's audit records durable on its own disk and on its peers', independently, and
 /// copies and repairs files from the other admin nodes. No caller waits for a disk.
@@ -87,7 +97,6 @@ class AuditMirror {
   void poll_peers(const std::stop_token& stop_token);
   /// Requires `mutex_`.
   Result<> assess_local_disk();
-  Result<> repair_lines(const std::string& file_name, std::uint64_t offset);
   Result<> copy_to_peers();
   Result<> copy_to_peer(const Deployment& deployment, const NodeConfig& peer);
   [[nodiscard]] std::vector<const NodeConfig*> list_peers(const Deployment& deployment) const;

@@ -128,7 +128,9 @@ class Cluster:
         self.gateway_addresses = [gateway.client_address for gateway in self.gateways]
 
     def load_secrets(self):
-        self.secrets = tomllib.loads((self.directory / "secrets.toml").read_text())
+        config = tomllib.loads(self.config_path.read_text())
+        secrets_path = config.get("secrets_path", "secrets.toml")
+        self.secrets = tomllib.loads((self.directory / secrets_path).read_text())
         self.admin_token = self.secrets["admin_token"]
         cluster_key = bytes.fromhex(self.secrets["cluster_key"])
         self.node_token = hashlib.blake2b(b"node token", digest_size=32,
@@ -154,7 +156,10 @@ class Cluster:
         return [node.fetch_metric(name) for node in self.get_nodes(prefix)]
 
     def run_command(self, subcommand, *options):
-        return run_kestrel("cluster", subcommand, self.directory, *options).stdout
+        output = run_kestrel("cluster", subcommand, self.directory, *options).stdout
+        if subcommand == "restore":
+            self.load_secrets()
+        return output
 
     def start_nodes(self, timeout=TIMEOUT_SECONDS):
         """Start the nodes that are not running, and wait for their health.

@@ -13,7 +13,24 @@ import urllib.request
 from .cluster import KESTREL, Cluster, run_kestrel
 from .hosts import COPIED_FILE_NAMES
 from .risk_desk import RiskDesk
+from .session import open_session
 from .waiting import TIMEOUT_SECONDS, wait_until
+
+FENCE_OPTION = "--old-site-is-fenced"
+LONG_TIMEOUT = "standby.timeout=600s"
+
+
+def roll_day(desk):
+    desk.end_day()
+    desk.start_day()
+
+
+def wait_for_trimmed_logs(cluster, account_id):
+    """Trade until every replica has removed each log segment that it has now."""
+    paths = list(cluster.directory.glob("data/sequencer-?/log-*"))
+    session = open_session(cluster, account_id)
+    while any(path.exists() for path in paths):
+        session.fill_sequencer_log(1400)
 
 
 @dataclasses.dataclass
