@@ -110,7 +110,6 @@ def test_new_cluster_starts_with_the_newest_rule_version_while_a_node_is_down(in
     assert fetch_versions(cluster, "active") == fetch_versions(cluster, "newest")
 
 
-@pytest.mark.xfail(reason="a new generation always starts with the current rule version")
 def test_new_generation_keeps_the_rule_version(start_exchange):
     cluster = start_exchange("max_rule_version=3")
 
