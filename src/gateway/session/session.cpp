@@ -431,18 +431,9 @@ void Session::report_day_start() {
   }
 }
 
-void Session::enable_status_reports(std::span<const ouch::TradingStatus> statuses) {
-  reports_status_ = true;
-  for (const ouch::TradingStatus& status : statuses) {
-    report_status(status);
-  }
-}
-
 void Session::report_status(ouch::TradingStatus status) {
-  if (reports_status_) {
-    status.timestamp = ouch::to_timestamp(context_.now.wall);
-    send_report(status);
-  }
+  status.timestamp = ouch::to_timestamp(context_.now.wall);
+  send_report(status);
 }
 
 void Session::report_event(std::optional<ouch::EventCode> event_code) {

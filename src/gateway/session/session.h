@@ -74,8 +74,6 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_debug_packet(std::string_view text);
   void on_heartbeat();
   void enable_move_reports() { reports_moves_ = true; }
-  /// Sends `statuses`, and from then on each one that report_status gets.
-  void enable_status_reports(std::span<const ouch::TradingStatus> statuses);
   void report_status(ouch::TradingStatus status);
   void on_resume(InputPosition input_position);
   /// Continues the replays that wait for the client to read, and a postponed start of day.
@@ -197,8 +195,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;
-  bool omits_breaks_ = false;  // The client keeps a cursor that does not count them.
-  bool reports_status_ = false;
+  bool omits_breaks_ = false;           // The client keeps a cursor that does not count them.
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   std::uint16_t pending_grant_count_ = 0;
   bool is_accepted_ = false;  // Login Accepted has been queued once.

@@ -29,7 +29,10 @@ SessionTable::SessionTable(ServerContext& context, ConnectionTable& connections,
                                                "Sessions that are connected or resumable")},
       resume_count_{context.metrics.add_counter("gateway_resumes_total", "Sessions resumed")},
       slow_reader_count_{context.metrics.add_counter(
-          "gateway_slow_readers_total", "Sessions ended because their backlog overflowed")} {}
+          "gateway_slow_readers_total", "Sessions ended because their backlog overflowed")},
+      notification_count_{
+          context.metrics.add_counter("gateway_session_notifications_total",
+                                      "Sessions visited for changed logins and statuses")} {}
 
 Session* SessionTable::open_session(const PendingLogin& login, const Login& credentials) {
   Session* const session =
@@ -62,6 +65,7 @@ Session* SessionTable::start_session(const PendingLogin& login, const Login& cre
   KESTREL_ASSERT(is_new, "session number {} is in use", session_number_);
   session_count_.set(sessions_.size());
   Session& session = entry->second;
+  sessions_by_login_.emplace(std::pair{session.username, name}, &session);
   if (login.connection != nullptr) {
     attach_session(*login.connection, session);
     // A client that gave up now would repeat every request, and so prolong an overload.
@@ -230,10 +234,10 @@ void SessionTable::abort_sessions() {
 // A rejoin gets only a login's newest change, which may follow its disabling.
 void SessionTable::on_credential_changed(const StreamEvent& event) {
   const auto credential = event.get_body<Credential>();
-  for (auto& [name, session] : sessions_) {
-    if (session.username != credential.username) {
-      continue;
-    }
+  for (auto entry = sessions_by_login_.lower_bound({credential.username, {}});
+       entry != sessions_by_login_.end() && entry->first.first == credential.username; ++entry) {
+    notification_count_.add();
+    Session& session = *entry->second;
     if (!credential.is_enabled) {
       session.on_login_disabled();
     } else if (event.sequence <= rejoin_sequence_ ||
@@ -246,9 +250,17 @@ void SessionTable::on_credential_changed(const StreamEvent& event) {
 
 void SessionTable::on_reference_event(const StreamEvent& event) {
   if (const auto status = statuses_.on_event(event)) {
-    for (auto& [name, session] : sessions_) {
-      session.report_status(*status);
+    for (const auto& [name, session] : status_subscribers_) {
+      notification_count_.add();
+      session->report_status(*status);
     }
+  }
+}
+
+void SessionTable::enable_status_reports(Session& session) {
+  status_subscribers_.emplace(session.name, &session);
+  for (const ouch::TradingStatus& status : statuses_.list_statuses()) {
+    session.report_status(status);
   }
 }
 
@@ -346,6 +358,8 @@ void SessionTable::end_session(Session& session) {
     }
   }
   session.close_accounts();
+  sessions_by_login_.erase({session.username, session.name});
+  status_subscribers_.erase(session.name);
   sessions_.erase(sessions_.find(session.name));
   session_count_.set(sessions_.size());
 }

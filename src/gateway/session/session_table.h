@@ -42,9 +42,8 @@ class SessionTable {
   void on_market_changed(const StreamEvent& event);
   /// Reports the change of an instrument's status, to the sessions that have asked for it.
   void on_reference_event(const StreamEvent& event);
-  void enable_status_reports(Session& session) {
-    session.enable_status_reports(statuses_.list_statuses());
-  }
+  /// Sends the current statuses, and from then on each change.
+  void enable_status_reports(Session& session);
   /// The reference events that follow are the newest of a skipped range.
   void on_stream_reset() { rejoin_sequence_ = context_.stream.get_applied_sequence(); }
 
@@ -96,10 +95,14 @@ class SessionTable {
   WorkList<Session, DirtyTag> dirty_sessions_;
   WorkList<Connection, LogoutTag> pending_logouts_;
   std::map<soup::SessionName, Session> sessions_;
+  // An action can have an event for each login or instrument, so neither may visit `sessions_`.
+  std::map<std::pair<Username, soup::SessionName>, Session*> sessions_by_login_;
+  std::map<soup::SessionName, Session*> status_subscribers_;
   std::deque<std::pair<MonotonicTime, soup::SessionName>> resume_deadlines_;
   Metric& session_count_;
   Metric& resume_count_;
   Metric& slow_reader_count_;
+  Metric& notification_count_;
   RejectLog rejects_;
 };
 
