@@ -1,10 +1,12 @@
 """Tests that controls take effect while disks do not keep up."""
 
 import contextlib
+import shutil
 
 import pytest
 
 from kestrel_client import Accepted, Canceled, RejectReason
+from support.cluster import kill_nodes
 from support.session import open_session
 from support.waiting import wait_until
 
@@ -52,3 +54,21 @@ def test_controls_take_effect_while_their_confirmations_wait_for_a_sync(cluster,
     for command in commands:
         command.communicate()
         assert command.returncode == 0
+
+
+def test_controls_need_no_audit_disk_and_their_records_outlive_the_admin_nodes(cluster, desk):
+    session = open_session(cluster)
+    admins = cluster.get_nodes("admin")
+    for node in admins:
+        wait_until((node.data_directory / "reserved-space").exists)
+        shutil.rmtree(node.data_directory)
+    desk.apply_action("account set-limits 1 --max-order-quantity 1")
+    session.expect_order_reject(RejectReason.ORDER_QUANTITY_LIMIT, quantity=2)
+    desk.apply_action("market halt")
+    session.expect_order_reject(RejectReason.HALTED)
+    status, text = admins[0].send_request("POST", "/api/v1/market/resume", "{}")
+    assert status == 503 and "cannot record the action" in text
+    kill_nodes(admins)
+    cluster.start_nodes()
+    assert [(record["action"], record["outcome"]) for record in desk.fetch_audit_records()] == [
+        ("account set-limits", "applied"), ("market halt", "applied")]

@@ -50,7 +50,7 @@ bool ActionAttempt::resolve_issue_time() {
 
 bool ActionAttempt::record_attempt() {
   // While the disk fails, records accumulate in memory.
-  if (const auto status = audit_.check_local_disk(); !status && !endpoint_.is_kill_switch()) {
+  if (const auto status = audit_.check_local_disk(); !status && !endpoint_.is_control()) {
     result_ = make_audit_error(status.error());
     step_ = nullptr;
     return true;
@@ -74,7 +74,7 @@ bool ActionAttempt::record_attempt() {
     set_account_ranges(record_, submission_.batch);
     remove_secret_request_id(record_, submission_.batch);
     append_record(&ActionAttempt::check_attempt_record);
-    if (endpoint_.is_kill_switch()) {
+    if (carries_record()) {
       begin_submission();
     }
   } else {
@@ -163,7 +163,7 @@ bool ActionAttempt::check_outcome_record() {
   } else if (copies->count == 0) {
     spdlog::error("cannot record {}: {}", format_json(record_), copies->error_message);
   }
-  if (copies->count == 0 && result_ && !endpoint_.is_kill_switch()) {
+  if (copies->count == 0 && result_ && !carries_record()) {
     result_ =
         make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
   }
@@ -260,7 +260,7 @@ void ActionAttempt::begin_submission() {
 }
 
 void ActionAttempt::send_submission() {
-  const std::string audit_row = endpoint_.is_kill_switch() ? format_json(record_) : "";
+  const std::string audit_row = carries_record() ? format_json(record_) : "";
   key_.is_repeat_only = submission_.is_repeat_only;
   reply_ = call_->get_cluster().submit_batch(key_, submission_.batch, audit_row);
   if (!audit_row.empty()) {

@@ -15,7 +15,7 @@ namespace kestrel::admin {
 /// engine, so no number of waiting actions delays a kill switch.
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
-/// Only the kill switch proceeds without that: its request carries its record to the sequencer.
+/// Only a control proceeds without that: its request carries its record to the sequencer.
 /// If the cluster has a standby, an applied action is confirmed only once that has synced it
 /// and its outcome's record.
 class ActionAttempt {
@@ -56,6 +56,9 @@ class ActionAttempt {
   void await_standby_copy();
   void report_missing_copy(const std::string& cause);
   [[nodiscard]] bool is_withdrawal() const;
+  [[nodiscard]] bool carries_record() const {
+    return endpoint_.is_control() && !submission_.batch.empty();
+  }
   void append_record(Step next_step);
   [[nodiscard]] bool has_timed_out() const { return read_clocks().monotonic >= deadline_; }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <variant>
 
 #include "admin/api/arguments.h"
@@ -72,6 +74,13 @@ struct Endpoint {
   }
   /// A kill switch has its own threads, and waits neither for a disk nor for a slow admin node.
   [[nodiscard]] bool is_kill_switch() const { return name == "kill"; }
+  /// A control can stop orders, so it takes effect without waiting for a disk.
+  [[nodiscard]] bool is_control() const {
+    constexpr std::array kNames{
+        "kill",        "halt",      "suspend",   "cancel-orders", "restrict",
+        "set-balance", "set-bands", "set-limit", "set-limits",    "set-position-limit"};
+    return std::ranges::count(kNames, name) > 0;
+  }
 };
 
 struct EndpointGroup {
