@@ -2,8 +2,10 @@
 
 #include <openssl/err.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <cstring>
+#include <utility>
 
 #include "core/assert.h"
 
@@ -19,10 +21,10 @@ Result<TlsContext> TlsContext::open(const std::filesystem::path& certificate_pat
 }
 
 TlsContext::Session TlsContext::create_session() {
-  if (read_file_times() != file_times_) {
+  if (const FileVersions versions = read_file_versions(); versions != loaded_versions_) {
     if (const auto result = load_files()) {
       spdlog::info("loaded the new TLS certificate {}", certificate_path_.native());
-    } else {
+    } else if (std::exchange(failed_versions_, versions) != versions) {
       spdlog::error("kept the previous TLS certificate: {}", result.error().message);
     }
   }
@@ -32,14 +34,19 @@ TlsContext::Session TlsContext::create_session() {
   return session;
 }
 
-TlsContext::FileTimes TlsContext::read_file_times() const {
-  std::error_code error;
-  return {std::filesystem::last_write_time(certificate_path_, error),
-          std::filesystem::last_write_time(key_path_, error)};
+TlsContext::FileVersions TlsContext::read_file_versions() const {
+  const auto read_version = [](const std::filesystem::path& path) {
+    struct stat status{};
+    return ::stat(path.c_str(), &status) == 0
+               ? FileVersion{status.st_dev, status.st_ino, status.st_ctim.tv_sec,
+                             status.st_ctim.tv_nsec}
+               : FileVersion{};
+  };
+  return {read_version(certificate_path_), read_version(key_path_)};
 }
 
 Result<> TlsContext::load_files() {
-  file_times_ = read_file_times();
+  const FileVersions versions = read_file_versions();
   Context context{SSL_CTX_new(TLS_server_method()), SSL_CTX_free};
   KESTREL_ASSERT(context != nullptr, "SSL_CTX_new failed: {}", take_tls_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
@@ -57,6 +64,7 @@ Result<> TlsContext::load_files() {
                       certificate_path_.native(), take_tls_error());
   }
   context_ = std::move(context);
+  loaded_versions_ = versions;
   return {};
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <openssl/ssl.h>
+#include <sys/types.h>
 
 #include <array>
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <tuple>
 
 #include "core/result.h"
 
@@ -24,16 +27,19 @@ class TlsContext {
 
  private:
   using Context = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
-  using FileTimes = std::array<std::filesystem::file_time_type, 2>;
+  /// A file's device, inode and status change time, which no user can set. Zeros if stat fails.
+  using FileVersion = std::tuple<dev_t, ino_t, std::time_t, std::int64_t>;
+  using FileVersions = std::array<FileVersion, 2>;
 
   TlsContext() = default;
 
-  [[nodiscard]] FileTimes read_file_times() const;
+  [[nodiscard]] FileVersions read_file_versions() const;
   [[nodiscard]] Result<> load_files();
 
   std::filesystem::path certificate_path_;
   std::filesystem::path key_path_;
-  FileTimes file_times_;  // At the last attempt to load them.
+  FileVersions loaded_versions_;
+  std::optional<FileVersions> failed_versions_;  // Their error is logged only once.
   Context context_{nullptr, SSL_CTX_free};
 };
 

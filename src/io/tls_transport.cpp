@@ -25,11 +25,6 @@ std::size_t TlsTransport::write(ConnectionId connection_id, Bytes bytes) {
   return written_size;
 }
 
-bool TlsTransport::has_unread_input(ConnectionId connection_id) {
-  return transport_.has_unread_input(connection_id) ||
-         SSL_has_pending(connections_.at(connection_id).session.get()) == 1;
-}
-
 std::size_t TlsTransport::get_unacknowledged_size(ConnectionId connection_id) {
   return transport_.get_unacknowledged_size(connection_id) +
          connections_.at(connection_id).unsent_bytes.size();

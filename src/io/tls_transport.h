@@ -27,7 +27,11 @@ class TlsTransport final : public ConnectionTransport, public ConnectionHandler 
   Duration get_connection_age(ConnectionId connection_id) override {
     return transport_.get_connection_age(connection_id);
   }
-  bool has_unread_input(ConnectionId connection_id) override;
+  /// on_data leaves only an incomplete record. That counts as in transit, because its rest may
+  /// never arrive.
+  bool has_unread_input(ConnectionId connection_id) override {
+    return transport_.has_unread_input(connection_id);
+  }
   std::size_t get_unacknowledged_size(ConnectionId connection_id) override;
   void close(ConnectionId connection_id) override;
 

@@ -14,7 +14,7 @@ import pytest
 from support.cluster import BUILD_DIRECTORY, run_kestrel, run_program
 from support.fix import FIX_PORT, Adapter, RawConnection, make_order
 from support.risk_desk import RiskDesk
-from support.waiting import TIMEOUT_SECONDS
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 TLS_PORTS = [9443, 9444]  # Free, because each cluster has its own loopback address.
 
@@ -159,3 +159,40 @@ def test_drop_copy_refuses_a_mistyped_url_at_its_start(tmp_path):
                          "--admin-urls=htp://127.0.0.1:1", "--state-directory", tmp_path,
                          expected_exit_code=1)
     assert 'URL "htp://127.0.0.1:1" is not of the form' in result.stderr
+
+
+def test_certificate_with_the_previous_modification_time_applies(cluster, tls_context):
+    times = {path: path.stat().st_mtime_ns for path in cluster.directory.glob("tls.*")}
+    new_context = write_certificate(cluster)
+    for path, time in times.items():
+        os.utime(path, ns=(time, time))
+    assert fetch_path(cluster, new_context, "/health")[0] == 200
+
+
+def test_certificate_applies_once_its_key_is_readable(cluster, tls_context):
+    """The adapter lacks the capabilities with which root reads any file."""
+    paths = [cluster.directory / "tls.crt", cluster.directory / "tls.key"]
+    with contextlib.closing(Adapter(cluster, ["--tls-certificate", paths[0],
+                                              "--tls-key", paths[1]])) as adapter:
+        if os.geteuid() == 0:
+            adapter.stop_process()
+            adapter.command[:0] = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+            adapter.start_process()
+        new_context = write_certificate(cluster)
+        paths[1].chmod(0)
+        RawConnection(adapter, tls_context=tls_context)
+        paths[1].chmod(0o600)
+        RawConnection(adapter, tls_context=new_context).send_logon().expect_message(MsgType="A")
+
+
+def test_fix_session_times_out_within_a_tls_record(cluster, tls_context):
+    RiskDesk(cluster).apply_action("login update U00001 --cancel-on-disconnect true")
+    options = ["--tls-certificate", cluster.directory / "tls.crt",
+               "--tls-key", cluster.directory / "tls.key"]
+    with contextlib.closing(Adapter(cluster, options)) as adapter:
+        connection = RawConnection(adapter, tls_context=tls_context).send_logon(HeartBtInt=3)
+        connection.send_message(make_order("resting"))
+        connection.skip_to_message(ExecType=0)
+        os.write(connection.socket.fileno(), b"\x17\x03\x03\x00\x40half")
+        wait_until(lambda: not RiskDesk(cluster).fetch_json("orders list --account-id 1")["orders"],
+                   "cancel on disconnect")
