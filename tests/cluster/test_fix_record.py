@@ -8,7 +8,7 @@ import pytest
 
 from kestrel_client import Executed
 from support.cluster import BUILD_DIRECTORY, run_program
-from support.fix import DropCopy, RawConnection, format_admin_urls, make_status_request
+from support.fix import DropCopy, RawConnection, format_admin_urls, log_on, make_status_request
 from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.waiting import wait_for_value
 
@@ -306,3 +306,11 @@ def test_rebuilt_order_is_in_doubt_if_its_day_ends_before_the_logon(cluster, des
     trader.expect_message(ClOrdID="open", ExecType="I")
     trader.expect_message(MsgType="B", Headline="history_unavailable")
     trader.expect_message(ClOrdID="open", ExecType=3, Text="history_unavailable")
+
+
+def test_refused_drop_copy_logon_leaves_the_working_session(cluster, drop_copy):
+    working = log_on(drop_copy, login="acme-copy")
+    working.acknowledge_reports()
+    assert RawConnection(drop_copy, login="acme-copy").send_logon().receive_message() is None
+    open_session(cluster, 1).enter_order(4)
+    working.expect_message(ExecType=0, OrderQty=4)

@@ -132,17 +132,21 @@ void DropCopyServer::authenticate_connection(Connection& connection) {
   }
 }
 
-// The newer connection wins, because the older one may be dead without showing it.
+// A valid Logon ends the login's older connection, which may be dead without showing it.
 void DropCopyServer::start_session(Connection& connection, const RecordAccess& access) {
-  for (Connection& other : connections_) {
-    if (other.session && other.logon->credentials.username == access.operator_name) {
-      close_connection(other, "the login has a newer connection");
-    }
+  const auto older = std::ranges::find_if(connections_, [&](const Connection& other) {
+    return other.session && other.logon->credentials.username == access.operator_name;
+  });
+  if (older != connections_.end() && older->session->get_firm_name() != access.firm_name) {
+    close_connection(*older, "the login now belongs to another firm");
   }
   DropCopySession::reset_foreign_state(context_.database, access);
   if (const Result<> result = SessionEngine::check_logon(context_.database, *connection.logon);
       !result) {
     return close_connection(connection, result.error().message);
+  }
+  if (older != connections_.end() && older->session) {
+    close_connection(*older, "the login has a newer connection");
   }
   spdlog::info("login {} is authenticated", access.operator_name);
   connection.input.pop_message();

@@ -29,6 +29,7 @@ class DropCopySession final : SessionListener {
                   RecordClient& client, RecordCall<RecordedPage>& call, std::string& output);
 
   [[nodiscard]] SessionEngine& get_engine() { return engine_; }
+  [[nodiscard]] const std::string& get_firm_name() const { return access_.firm_name; }
   /// Does a bounded amount of work.
   void process_slice();
   [[nodiscard]] bool has_pending_work() const {
