@@ -1,5 +1,6 @@
 #include "cli/order_download.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <future>
@@ -60,23 +61,33 @@ Result<> download_orders(ApiClient& client, const Endpoint& endpoint, Json value
     return write_pages(client, endpoint, std::move(values), stdout);
   }
   std::error_code error;
-  const bool is_renamed =
-      !values.contains("follow") && !std::filesystem::is_other(output_path, error);
-  const std::string path = output_path.native() + (is_renamed ? kTemporarySuffix : "");
+  const auto status = std::filesystem::status(output_path, error);
+  const bool is_renamed = !values.contains("follow") && !is_other(status);
+  // The rename must replace a link's target, and not the link.
+  const std::filesystem::path target_path =
+      is_renamed && exists(status) ? canonical(output_path, error) : output_path;
+  if (target_path.empty()) {
+    return make_error("cannot resolve {}: {}", output_path.native(), error.message());
+  }
+  const std::string path = target_path.native() + (is_renamed ? kTemporarySuffix : "");
   const auto file = open_stream(path, "wb");
   KESTREL_RETURN_IF_ERROR(file);
+  if (is_renamed && exists(status) &&
+      ::fchmod(::fileno(file->get()), static_cast<mode_t>(status.permissions())) != 0) {
+    return make_errno_error("cannot set the mode of {}", path);
+  }
   Result<> result = write_pages(client, endpoint, std::move(values), file->get());
   if (!is_renamed) {
     return result;
   }
   if (result &&
-      (::fsync(::fileno(file->get())) != 0 || ::rename(path.c_str(), output_path.c_str()) != 0)) {
+      (::fsync(::fileno(file->get())) != 0 || ::rename(path.c_str(), target_path.c_str()) != 0)) {
     result = make_errno_error("cannot write {}", output_path.native());
   }
   if (!result) {
     ::unlink(path.c_str());
   }
-  return result.and_then([&] { return sync_parent_directory(output_path); });
+  return result.and_then([&] { return sync_parent_directory(target_path); });
 }
 
 }  // namespace kestrel::admin

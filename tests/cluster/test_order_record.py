@@ -312,3 +312,14 @@ def test_record_gives_up_its_space_before_the_disk_is_full(init_exchange):
         wait_until(lambda: node.fetch_metric("record_bytes") < size, "a smaller record")
         session.generate_trade_reports(2 * BATCH_MATCH_COUNT)
         check_complete_export(RiskDesk(cluster).export_orders(), session)
+
+
+def test_export_to_a_link_replaces_its_target_and_keeps_the_mode(start_exchange, tmp_path):
+    cluster = start_exchange()
+    open_session(cluster).enter_order(1)
+    target, link = tmp_path / "orders.csv", tmp_path / "latest.csv"
+    target.touch(0o600)
+    link.symlink_to(target)
+    RiskDesk(cluster).run_command("orders export --output", link)
+    assert link.is_symlink() and target.stat().st_mode & 0o777 == 0o600
+    assert "accepted" in target.read_text()
