@@ -9,7 +9,7 @@ lacked a confirmed withdrawal and a kill.
 
 Cause: `follow_log` took a read error for the log's end, and the follower took its state from one pass over the log and its position from another.
 
-Fix: A replay fails at a read error (`ReadErrorPolicy::kFail`), and `replay_stored_log` returns the position of the state that it built. The standby
+Fix: A replay fails at a read error, and `replay_stored_log` returns the position of the state that it built. The standby
 opens its files again each second.
 
 Test: `SegmentFileTest.ReadErrorIsNotTheEndOfAStoredLog`.

@@ -42,19 +42,24 @@ Applier::Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChec
 Result<> Applier::read_storage() {
   auto checkpoint = store_.load_newest();
   KESTREL_RETURN_IF_ERROR(checkpoint);
-  group_.metrics.corruptions.add(store_.get_corrupt_count());
+  group_.record_read_error(store_.get_read_error());
+  image_ = nullptr;
   if (*checkpoint) {
     image_ = std::make_shared<CheckpointImage>(std::move((*checkpoint)->payload));
     KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(image_->get_cursor()));
     KESTREL_RETURN_IF_ERROR(group_.observe_rule_version(image_->get_cursor()));
     KESTREL_RETURN_IF_ERROR(image_->check_support(state_machine_));
-    stored_indexes_.push_back(image_->get_position().index);
   }
-  KESTREL_RETURN_IF_ERROR(log_.scan(image_.get()));
+  return log_.scan(image_.get());
+}
+
+void Applier::accept_storage() {
+  group_.metrics.corruptions.add(store_.get_corrupt_count());
+  log_.accept_scan();
   if (image_) {
+    stored_indexes_.push_back(image_->get_position().index);
     image_->load_into(state_machine_);
   }
-  return {};
 }
 
 Result<> Applier::start() { return iterator_.seek_and_wait(log_.get_base_index()); }

@@ -22,9 +22,11 @@ class Applier {
   Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChecker& digests,
           StateMachine& state_machine);
 
-  /// Scans the log, and gives the newest intact checkpoint to the state machine. That precedes the
-  /// log's recovery, because on a full disk the state tells which files can be removed. Blocks.
+  /// Reads the newest intact checkpoint, and scans the log. Blocks, and may be repeated.
   [[nodiscard]] Result<> read_storage();
+  /// Makes the last read final, and gives the checkpoint to the state machine. That precedes the
+  /// log's recovery, because on a full disk the state tells which files can be removed.
+  void accept_storage();
   /// Seeks the entry after that checkpoint, once the log's recovery has finished.
   [[nodiscard]] Result<> start();
   /// Applies committed entries, and steps of unfinished commands, until they reach `max_bytes`.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/checksummed_file.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel::replication {
 namespace {
@@ -36,8 +37,10 @@ bool DurableState::is_same_directory(const Record& first, const Record& second) 
 }
 
 Result<> DurableState::load_file() {
-  const auto file = read_checksummed_file(disk_, kFileName, kVersions);
+  TolerantReader reader{disk_};
+  const auto file = read_checksummed_file(reader, kFileName, kVersions);
   KESTREL_RETURN_IF_ERROR(file);
+  group_.record_read_error(reader.get_error());
   if (file->status == FileStatus::kCorrupt) {
     group_.metrics.corruptions.add();
   }
@@ -46,7 +49,8 @@ Result<> DurableState::load_file() {
 }
 
 Result<> DurableState::check_file() const {
-  return read_checksummed_file(disk_, kFileName, kVersions).and_then([this](const auto& file) {
+  TolerantReader reader{disk_};
+  return read_checksummed_file(reader, kFileName, kVersions).and_then([this](const auto& file) {
     return check_owner(decode_record(file.payload));
   });
 }
@@ -140,6 +144,9 @@ void DurableState::assess_log(LogPosition last_position, std::optional<LogPositi
     record_.last_view = recorded_position.view;
     record_.last_index = recorded_position.index;
   }
+}
+
+void DurableState::mark_assessment() {
   if (!is_marker_obsolete_) {
     write_marker();
   }

@@ -51,10 +51,12 @@ class DurableState {
   /// Returns whether the marker was written with another directory, or the directory is empty.
   [[nodiscard]] bool has_foreign_marker() const;
   /// Determines the integrity of a log that ends at `last_position`, and should end at
-  /// `marked_position` or later.
+  /// `marked_position` or later. Writes nothing.
   void assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
                   bool is_log_corrupt);
-  /// Stores the result. Precedes the calls below. Blocks.
+  /// Stores the result in the marker, if that is current.
+  void mark_assessment();
+  /// Stores the result in the file. Precedes the calls below. Blocks.
   [[nodiscard]] Result<> replace_file();
 
   /// Collects a completed write, and repeats a failed one.
@@ -64,6 +66,9 @@ class DurableState {
   [[nodiscard]] std::uint64_t get_voter_view() const { return record_.voter_view; }
   [[nodiscard]] Integrity get_integrity() const { return integrity_; }
   [[nodiscard]] bool is_voter() const { return integrity_ == Integrity::kIntact; }
+  [[nodiscard]] bool has_lost_data() const {
+    return integrity_ == Integrity::kDamaged || integrity_ == Integrity::kEmpty;
+  }
   /// Returns whether the values above are on disk.
   [[nodiscard]] bool is_synced() const { return !write_result_; }
   /// The failure of the last write, until one succeeds.

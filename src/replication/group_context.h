@@ -46,6 +46,10 @@ struct GroupContext {
     return result.has_value();
   }
 
+  void record_read_error(const std::optional<Error>& error) {
+    read_error = read_error ? read_error : error;
+  }
+
   /// Records in `failure` that the stored state is not this group's.
   void record_divergence(std::string_view reason) {
     if (!failure) {
@@ -124,6 +128,8 @@ struct GroupContext {
   /// Once set, the replica leaves its group until the process restarts.
   std::optional<Error> failure;
   bool has_diverged = false;
+  /// A failed read of the latest attempt to load the storage.
+  std::optional<Error> read_error;
 };
 
 }  // namespace kestrel::replication

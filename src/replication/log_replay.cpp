@@ -16,7 +16,7 @@ using IndexPredicate = std::function<bool(std::uint64_t)>;
 /// Returns the end of the entries after `checkpoint`, and applies them if there is a state machine.
 Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
                              StateMachine* state_machine, const IndexPredicate& should_apply) {
-  auto scanner = LogScanner::open(disk, checkpoint.index, ReadErrorPolicy::kFail);
+  auto scanner = LogScanner::open(disk, checkpoint.index);
   KESTREL_RETURN_IF_ERROR(scanner);
   LogCursor end = checkpoint;
   while (*scanner) {

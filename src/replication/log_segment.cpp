@@ -68,11 +68,10 @@ Result<> remove_segments_from(Disk& disk, std::uint64_t index) {
   return {};
 }
 
-Result<std::optional<LogScanner>> LogScanner::open(DiskReader& disk, std::uint64_t index,
-                                                   ReadErrorPolicy policy) {
+Result<std::optional<LogScanner>> LogScanner::open(DiskReader& disk, std::uint64_t index) {
   auto first_indexes = kSegmentNames.list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(first_indexes);
-  LogScanner scanner{disk, policy};
+  LogScanner scanner{disk};
   // The earlier segments from newest to oldest, and then the later ones.
   std::reverse(first_indexes->begin(),
                std::ranges::partition_point(
@@ -96,7 +95,7 @@ Result<bool> LogScanner::open_segment(std::uint64_t first_index, const LogCursor
   auto reader = SegmentReader::open(std::move(*file), name, read_error);
   KESTREL_RETURN_IF_ERROR(reader);
   if (read_error) {
-    KESTREL_RETURN_IF_ERROR(on_read_error(*read_error));
+    return tl::unexpected{*read_error};
   }
   if (!*reader || (*reader)->get_start().index + 1 != first_index ||
       (expected && !(*reader)->get_start().is_at(*expected))) {
@@ -129,7 +128,7 @@ Result<Bytes> LogScanner::read_block() {
     return read_block();
   }
   // Only the newest segment can be torn by power loss.
-  if (!corruption_ && first_indexes->back() != cursor_.index + 1) {
+  if (first_indexes->back() != cursor_.index + 1) {
     corruption_ = make_corruption_error(segments_.back(), cursor_);
   }
   return Bytes{};
@@ -137,18 +136,7 @@ Result<Bytes> LogScanner::read_block() {
 
 Result<Bytes> LogScanner::read_entries() {
   buffer_.clear();
-  if (const Result<> result = reader_->read_entries(cursor_, buffer_); !result) {
-    KESTREL_RETURN_IF_ERROR(on_read_error(result.error()));
-  }
-  return Bytes{buffer_};
-}
-
-Result<> LogScanner::on_read_error(Error error) {
-  if (policy_ == ReadErrorPolicy::kFail) {
-    return tl::unexpected{std::move(error)};
-  }
-  corruption_ = std::move(error);
-  return {};
+  return reader_->read_entries(cursor_, buffer_).map([this] { return Bytes{buffer_}; });
 }
 
 Result<> LogScanner::check_end() {

@@ -25,18 +25,14 @@ inline constexpr FileNamePattern kSegmentNames{"log", "entries"};
 /// Removes the segments that start after entry `index`, newest first.
 [[nodiscard]] Result<> remove_segments_from(Disk& disk, std::uint64_t index);
 
-enum class ReadErrorPolicy : std::uint8_t {
-  kEndLog,  // As corruption does, which get_corruption() reports.
-  kFail,
-};
-
-/// Reads a log's intact entries in order. Another process may be appending to it.
+/// Reads a log's intact entries in order. Another process may be appending to it. A failed read is
+/// an error.
 class LogScanner {
  public:
   /// Starts with the last segment that starts at or before the end of entry `index`, or else with
   /// the first. Returns std::nullopt if there is no usable segment.
-  [[nodiscard]] static Result<std::optional<LogScanner>> open(
-      DiskReader& disk, std::uint64_t index, ReadErrorPolicy policy = ReadErrorPolicy::kEndLog);
+  [[nodiscard]] static Result<std::optional<LogScanner>> open(DiskReader& disk,
+                                                              std::uint64_t index);
 
   /// Returns the next entries, valid until the next call, or no bytes at the log's current end.
   [[nodiscard]] Result<Bytes> read_block();
@@ -53,18 +49,16 @@ class LogScanner {
   [[nodiscard]] const LogCursor& get_cursor() const { return cursor_; }
   /// The starts of the segments that were read.
   [[nodiscard]] const std::vector<LogCursor>& get_segments() const { return segments_; }
-  /// Set if the last read_block ended at a bad sector, or before the entries of a later segment.
+  /// Set if the last read_block ended before the entries of a later segment.
   [[nodiscard]] const std::optional<Error>& get_corruption() const { return corruption_; }
 
  private:
-  LogScanner(DiskReader& disk, ReadErrorPolicy policy) : disk_{&disk}, policy_{policy} {}
+  explicit LogScanner(DiskReader& disk) : disk_{&disk} {}
 
   [[nodiscard]] Result<bool> open_segment(std::uint64_t first_index, const LogCursor* expected);
   [[nodiscard]] Result<Bytes> read_entries();
-  [[nodiscard]] Result<> on_read_error(Error error);
 
   DiskReader* disk_;
-  ReadErrorPolicy policy_;
   std::optional<SegmentReader> reader_;
   std::vector<LogCursor> segments_;
   LogCursor cursor_;

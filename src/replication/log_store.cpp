@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "storage/tolerant_reader.h"
+
 namespace kestrel::replication {
 namespace {
 
@@ -37,11 +39,15 @@ LogStore::LogStore(GroupContext& group, Disk& disk, Marker& marker)
 Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint, bool is_marker_current,
                                           const ContextVisitor& visit) {
   Recovery recovery;
+  index_.clear();
+  next_indexed_offset_ = UINT64_MAX;
+  TolerantReader reader{disk_};
+  bool has_reached_marker = false;
   const auto range = marker_.read_unsynced_range();
   const ByteBuffer marked_entries = range ? read_marked_entries(*range, recovery) : ByteBuffer{};
   const LogCursor* const stop = range && is_marker_current ? &range->start : nullptr;
   auto scanner =
-      LogScanner::open(disk_, std::min(checkpoint.index, stop ? stop->index : UINT64_MAX));
+      LogScanner::open(reader, std::min(checkpoint.index, stop ? stop->index : UINT64_MAX));
   KESTREL_RETURN_IF_ERROR(scanner);
   if (*scanner) {
     tail_ = (*scanner)->get_cursor();
@@ -62,8 +68,14 @@ Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint, bool is_m
     segments_.assign((*scanner)->get_segments().begin(), (*scanner)->get_segments().end());
     synced_ = tail_;
     if (can_continue && stop != nullptr) {
+      has_reached_marker = true;
       std::ignore = follow_entries(marked_entries, nullptr, checkpoint, visit);
     }
+  }
+  // Unreadable sectors look like a torn end. After a failed write, those past `stop` are no loss.
+  if (reader.get_error() && !has_reached_marker) {
+    recovery.corruption = reader.get_error();
+    group_.record_read_error(reader.get_error());
   }
   // As after a crash during a checkpoint's installation, the log may end before it or conflict.
   if (index_.empty()) {

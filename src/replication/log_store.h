@@ -26,7 +26,8 @@ class LogStore {
   LogStore(GroupContext& group, Disk& disk, Marker& marker);
 
   /// Finds the entries that follow `checkpoint`, and visits those that are not commands. Blocks,
-  /// and writes nothing. The marker's entries are part of the log only if `is_marker_current`.
+  /// writes nothing, and may be repeated. The marker's entries are part of the log only if
+  /// `is_marker_current`.
   [[nodiscard]] Result<Recovery> scan(const LogCursor& checkpoint, bool is_marker_current,
                                       const ContextVisitor& visit);
   /// Makes the files equal to what scan found, and syncs them. Blocks. May be repeated.

@@ -9,6 +9,7 @@
 #include "replication/backup.h"
 #include "replication/election.h"
 #include "replication/leader.h"
+#include "replication/peer_copy_check.h"
 #include "replication/state_machine.h"
 #include "wire/read_index.h"
 
@@ -30,8 +31,8 @@ class Replica {
   Replica& operator=(const Replica&) = delete;
 
   /// Fails if the data directory is another replica's or cluster's, or has diverged. The first
-  /// on_poll then fails too, and the caller must not write to it. Blocks.
-  [[nodiscard]] Result<> check_directory() const { return state_.check_file(); }
+  /// on_poll then fails too, and the caller must not write to it. Every call has the same result.
+  [[nodiscard]] Result<> check_directory() const { return directory_check_; }
 
   /// Takes the datagrams of kind kReplication. Never calls the state machine.
   void on_datagram(const Datagram& datagram, ClockReading now);
@@ -164,6 +165,8 @@ class Replica {
   void run_protocol();
   void apply_entries();
   void open_storage();
+  [[nodiscard]] bool load_storage();
+  void retry_startup(Error error, Duration delay);
   void check_digests();
   void on_failure();
   [[nodiscard]] const Error* find_write_error() const;
@@ -177,23 +180,27 @@ class Replica {
   const StateMachine& state_machine_;
   replication::Marker marker_{disk_};
   replication::DurableState state_{group_, disk_, marker_};
+  const Result<> directory_check_ = state_.check_file();
   replication::ReplicatedLog log_{group_, disk_, marker_, state_};
   replication::DigestChecker digests_{group_};
   replication::Applier applier_;
   replication::Election election_{group_, state_, log_};
+  std::optional<replication::PeerCopyCheck> copy_check_;  // Set while the load is repeated.
   std::optional<replication::Leader> leader_;
   std::optional<replication::Backup> backup_;
   std::optional<Error> application_error_;
-  std::optional<Error> startup_error_;  // Of a write, which is repeated.
+  std::optional<Error> startup_error_;  // Of a read or write, which is repeated.
   MonotonicTime timer_time_;            // When run_timers is due.
   std::optional<Duration> apply_pause_time_;
+  Duration read_retry_interval_{};
   std::uint64_t polled_offset_ = 0;  // The log's end at the last apply_entries.
   bool needs_poll_ = false;
   bool has_deferred_work_ = false;
   bool has_new_proposals_ = false;
   bool is_serving_ = false;
+  bool is_loaded_ = false;
   bool is_open_ = false;
-  bool is_suspended_ = false;  // Stopped until the disk accepts writes again.
+  bool is_suspended_ = false;  // Stopped until the disk works again.
   bool has_ended_ = false;     // Stopped until the process restarts.
 };
 

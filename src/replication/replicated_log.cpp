@@ -18,27 +18,36 @@ std::size_t compute_extent_size(const ReplicationConfig& config) {
 
 Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint) {
   const LogCursor base = checkpoint != nullptr ? checkpoint->get_cursor() : LogCursor{};
+  view_starts_ = {LogPosition{}};
+  base_index_ = 0;
+  commit_index_ = 0;
   if (checkpoint != nullptr) {
     set_base(*checkpoint);
   }
-  KESTREL_RETURN_IF_ERROR(marker_.open(compute_extent_size(group_.config)));
+  if (!marker_.get_mapping()) {
+    KESTREL_RETURN_IF_ERROR(marker_.open(compute_extent_size(group_.config)));
+  }
   const auto recovery = store_.scan(base, state_.has_current_marker(),
                                     [this](const LogCursor& cursor) { on_context(cursor); });
   KESTREL_RETURN_IF_ERROR(recovery);
   KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(get_tail()));
 
-  const auto& corruption = recovery->corruption;
-  if (corruption) {
+  corruption_ = recovery->corruption;
+  state_.assess_log(get_last_position(), recovery->marked_position, corruption_.has_value());
+  return {};
+}
+
+void ReplicatedLog::accept_scan() {
+  if (corruption_) {
     group_.metrics.corruptions.add();
     spdlog::error("{}: discarding the log after index {}: {}", group_.name, get_last_index(),
-                  corruption->message);
+                  corruption_->message);
   }
-  state_.assess_log(get_last_position(), recovery->marked_position, corruption.has_value());
+  state_.mark_assessment();
   // The marker may hold acknowledged entries of a directory that is missing by mistake.
   if (state_.has_foreign_marker()) {
     foreign_marker_ = marker_.detach_file();
   }
-  return {};
 }
 
 void ReplicatedLog::poll() {

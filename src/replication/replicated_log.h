@@ -20,8 +20,11 @@ class ReplicatedLog {
   ReplicatedLog(GroupContext& group, Disk& disk, Marker& marker, DurableState& state)
       : group_{group}, marker_{marker}, state_{state}, store_{group, disk, marker} {}
 
-  /// Verifies the entries after `checkpoint`, which may be null. Blocks.
+  /// Verifies the entries after `checkpoint`, which may be null. Blocks, writes nothing, and may be
+  /// repeated until accept_scan.
   [[nodiscard]] Result<> scan(const CheckpointImage* checkpoint);
+  /// Makes the last scan final: what it did not find counts as lost.
+  void accept_scan();
   /// Records the result, and only then removes invalid entries. Blocks. May be repeated.
   [[nodiscard]] Result<> finish_recovery();
   /// Starts and collects writes.
@@ -116,7 +119,8 @@ class ReplicatedLog {
   DurableState& state_;
   LogStore store_;
   TailAge tail_age_;
-  MarkerPointer foreign_marker_;  // Stays unchanged until this replica is a voter.
+  std::optional<Error> corruption_;  // Of the last scan.
+  MarkerPointer foreign_marker_;     // Stays unchanged until this replica is a voter.
   std::vector<LogPosition> view_starts_{LogPosition{}};
   std::uint64_t base_index_ = 0;
   std::uint64_t commit_index_ = 0;

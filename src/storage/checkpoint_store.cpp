@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/file_name.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel {
 namespace {
@@ -15,10 +16,13 @@ Result<> remove_other_checkpoints(Disk& disk, const std::string& name, std::uint
   const auto indexes = make_pattern(name).list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(indexes);
   for (const std::uint64_t file_index : *indexes) {
-    if (file_index != index && file_index != fallback_index) {
-      const std::string file_name = make_pattern(name).format_name(file_index);
-      KESTREL_RETURN_IF_ERROR(file_index < index ? disk.retire_file(file_name)
-                                                 : disk.unlink_file(file_name));
+    const std::string file_name = make_pattern(name).format_name(file_index);
+    if (file_index > index) {
+      KESTREL_RETURN_IF_ERROR(disk.unlink_file(file_name));
+    } else if (file_index != index && file_index != fallback_index) {
+      if (const Result<> result = disk.retire_file(file_name); !result) {
+        spdlog::warn("keeping {} until the next checkpoint: {}", file_name, result.error().message);
+      }
     }
   }
   return {};
@@ -51,7 +55,9 @@ Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
   disk_->wait_for(save_operation_);
   const auto indexes = make_pattern(name_).list_numbers(*disk_);
   KESTREL_RETURN_IF_ERROR(indexes);
-  auto checkpoint = read_newest_checkpoint(*disk_, name_, versions_);
+  TolerantReader reader{*disk_};
+  auto checkpoint = read_newest_checkpoint(reader, name_, versions_);
+  read_error_ = reader.get_error();
   KESTREL_RETURN_IF_ERROR(checkpoint);
 
   indexes_ = {.newest = checkpoint->has_value() ? (*checkpoint)->index : 0};

@@ -30,8 +30,8 @@ class CheckpointStore {
  public:
   CheckpointStore(Disk& disk, std::string name, VersionRange versions);
 
-  /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks. Call it before
-  /// the first save.
+  /// Returns the newest intact checkpoint, skipping corrupt and unreadable ones. Blocks. Call it
+  /// before the first save.
   [[nodiscard]] Result<std::optional<Checkpoint>> load_newest();
 
   /// Starts writing a checkpoint. Returns false, and does nothing, while is_saving().
@@ -53,6 +53,8 @@ class CheckpointStore {
   [[nodiscard]] std::uint64_t get_fallback_index() const { return get_durable_indexes().fallback; }
   /// Returns the number of corrupt checkpoints that the last load_newest skipped.
   [[nodiscard]] std::size_t get_corrupt_count() const { return corrupt_count_; }
+  /// Set if one of those was unreadable, and may be intact.
+  [[nodiscard]] const std::optional<Error>& get_read_error() const { return read_error_; }
 
  private:
   struct Indexes {
@@ -72,6 +74,7 @@ class CheckpointStore {
   DiskOperation save_operation_;
   std::shared_ptr<Result<>> save_result_ = std::make_shared<Result<>>();
   std::size_t corrupt_count_ = 0;
+  std::optional<Error> read_error_;
 };
 
 }  // namespace kestrel

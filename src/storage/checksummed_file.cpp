@@ -67,9 +67,9 @@ Result<> replace_checksummed_file(Disk& disk, const std::string& name, std::uint
 
 Result<ChecksummedFile> read_checksummed_file(DiskReader& disk, const std::string& name,
                                               VersionRange versions) {
-  const auto names = disk.list_files();
-  KESTREL_RETURN_IF_ERROR(names);
-  if (!std::ranges::binary_search(*names, name)) {
+  const auto has_file = disk.has_file(name);
+  KESTREL_RETURN_IF_ERROR(has_file);
+  if (!*has_file) {
     return ChecksummedFile{FileStatus::kMissing};
   }
   const auto file = disk.open_file(name);
@@ -78,11 +78,12 @@ Result<ChecksummedFile> read_checksummed_file(DiskReader& disk, const std::strin
   KESTREL_RETURN_IF_ERROR(size);
   FileHeader header;
   ByteBuffer payload(std::max(*size, sizeof(header)) - sizeof(header));
-  const bool is_intact =
-      (*file)->read(0, std::as_writable_bytes(std::span{&header, 1})) == sizeof(header) &&
-      (*file)->read(sizeof(header), payload) == payload.size() &&
-      header == make_file_header(header.version, payload);
-  if (!is_intact) {
+  const auto header_size = (*file)->read(0, std::as_writable_bytes(std::span{&header, 1}));
+  KESTREL_RETURN_IF_ERROR(header_size);
+  const auto payload_size = (*file)->read(sizeof(header), payload);
+  KESTREL_RETURN_IF_ERROR(payload_size);
+  if (*header_size != sizeof(header) || *payload_size != payload.size() ||
+      header != make_file_header(header.version, payload)) {
     return ChecksummedFile{FileStatus::kCorrupt};
   }
   if (header.version < versions.oldest || header.version > versions.newest) {

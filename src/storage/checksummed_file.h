@@ -32,8 +32,7 @@ struct ChecksummedFile {
   std::uint32_t version = 0;
 };
 
-/// Blocks. A file with a bad sector is corrupt. One that cannot be opened, or is intact and of
-/// another version, is an error.
+/// Blocks. A file that cannot be read, or is intact and of another version, is an error.
 [[nodiscard]] Result<ChecksummedFile> read_checksummed_file(DiskReader& disk,
                                                             const std::string& name,
                                                             VersionRange versions);

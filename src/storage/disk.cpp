@@ -6,6 +6,12 @@
 
 namespace kestrel {
 
+Result<bool> DiskReader::has_file(const std::string& name) {
+  return list_files().map([&](const std::vector<std::string>& names) {
+    return std::ranges::binary_search(names, name);
+  });
+}
+
 Result<ByteBuffer> DiskReader::read_file_prefix(const std::string& name, std::size_t max_size) {
   const auto file = open_file(name);
   KESTREL_RETURN_IF_ERROR(file);
@@ -16,6 +22,12 @@ Result<ByteBuffer> DiskReader::read_file_prefix(const std::string& name, std::si
   KESTREL_RETURN_IF_ERROR(size);
   content.resize(*size);
   return content;
+}
+
+Result<> Disk::retire_file(const std::string& name) {
+  const Result<bool> is_moved = retire_handler_ ? retire_handler_(name) : false;
+  KESTREL_RETURN_IF_ERROR(is_moved);
+  return *is_moved ? Result<>{} : unlink_file(name);
 }
 
 void Disk::remove_file(const std::string& name) {

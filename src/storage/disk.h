@@ -82,6 +82,8 @@ class DiskReader {
   /// Opens an existing file read-only.
   [[nodiscard]] virtual Result<FilePointer> open_file(const std::string& name) = 0;
 
+  /// Lists the directory. A failed open_file does not show that the file is absent.
+  [[nodiscard]] Result<bool> has_file(const std::string& name);
   /// Returns the first `max_size` bytes of the file, or fewer if it is shorter.
   [[nodiscard]] Result<ByteBuffer> read_file_prefix(const std::string& name, std::size_t max_size);
   [[nodiscard]] Result<ByteBuffer> read_file(const std::string& name) {
@@ -103,14 +105,13 @@ class Disk : public DiskReader {
   /// Maps the node's marker, which is created or extended to at least `min_size` bytes.
   [[nodiscard]] virtual Result<MarkerPointer> map_marker(std::size_t min_size) = 0;
 
-  /// Disposes of a checkpoint or of committed entries that the node no longer needs.
-  [[nodiscard]] Result<> retire_file(const std::string& name) {
-    return retire_handler_ && retire_handler_(name) ? Result<>{} : unlink_file(name);
-  }
+  /// Disposes of a checkpoint or of committed entries that the node no longer needs. After an
+  /// error, the caller retires the file again later.
+  [[nodiscard]] Result<> retire_file(const std::string& name);
 
   // Only the event loop calls the rest.
   /// `handler` returns whether it has moved the file away. Set it before the first task.
-  void set_retire_handler(std::function<bool(const std::string& name)> handler) {
+  void set_retire_handler(std::function<Result<bool>(const std::string& name)> handler) {
     retire_handler_ = std::move(handler);
   }
   /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead, kLogRead and
@@ -129,7 +130,7 @@ class Disk : public DiskReader {
   [[nodiscard]] const std::optional<Error>& get_exit_error() const { return exit_error_; }
 
  private:
-  std::function<bool(const std::string&)> retire_handler_;
+  std::function<Result<bool>(const std::string&)> retire_handler_;
   std::optional<Error> exit_error_;
 };
 

@@ -14,6 +14,14 @@ namespace {
 /// What a host's disk may have lost, in rising order of severity.
 enum class DataLoss : std::uint8_t { kNone, kUnsyncedWrites, kSyncedWrites };
 
+Repair combine_repairs(std::vector<Repair> repairs) {
+  return [repairs = std::move(repairs)] {
+    for (const Repair& repair : repairs) {
+      repair();
+    }
+  };
+}
+
 /// Injects host faults, and keeps them within the failure model: a group has at most one member
 /// that has not recovered from data loss. In fsync mode, unsynced writes do not count.
 class HostFaults {
@@ -82,11 +90,7 @@ class HostFaults {
     for (Host* member : cluster_.list_group(host)) {
       repairs.push_back(stall_disk(*member));
     }
-    return [repairs] {
-      for (const Repair& repair : repairs) {
-        repair();
-      }
-    };
+    return combine_repairs(std::move(repairs));
   }
 
   Repair fill_disk(Host& host) { return fail_disk(host, &MemoryDisk::set_full); }
@@ -126,6 +130,22 @@ class HostFaults {
 
   Repair add_bad_sector(Host& host) {
     return inject_disk_fault(host, &MemoryDisk::add_random_bad_sector);
+  }
+
+  /// Restarts a group whose replicas share a disk, on which every read fails until the repair.
+  Repair fail_group_reads(Host& host) {
+    if (!is_replicated(host.get_node_id().role)) {
+      return {};
+    }
+    std::vector<Host*> group = cluster_.list_group(host);
+    erase_faulted_hosts(group);
+    std::vector<Repair> repairs;
+    for (Host* member : group) {
+      member->kill_process();
+      repairs.push_back(fail_disk(*member, &MemoryDisk::set_read_failure));
+      member->start_process();
+    }
+    return combine_repairs(std::move(repairs));
   }
 
   Repair remove_journal_file(Host& host) {
@@ -351,6 +371,7 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("group_power_loss", &HostFaults::cut_group_power),
           make_fault("corrupt_file", &HostFaults::corrupt_file),
           make_fault("bad_sector", &HostFaults::add_bad_sector),
+          make_fault("group_read_failure", &HostFaults::fail_group_reads),
           make_fault("lost_journal_file", &HostFaults::remove_journal_file),
           make_fault("checkpoint_sync_failure", &HostFaults::fail_checkpoint_syncs),
           make_fault("changed_config", &HostFaults::change_config),

@@ -157,6 +157,10 @@ class MemoryDisk::OpenFile final : public File {
       : disk_{disk}, file_{disk.files_.at(name)}, name_{std::move(name)} {}
 
   Result<std::size_t> read(std::uint64_t offset, MutableBytes bytes) override {
+    KESTREL_RETURN_IF_ERROR(disk_.count_call());
+    if (disk_.should_reads_fail_) {
+      return make_error("cannot read {}: Input/output error", name_);
+    }
     return file_->read(offset, bytes);
   }
   Result<> write(std::uint64_t offset, Bytes bytes) override {
@@ -171,7 +175,9 @@ class MemoryDisk::OpenFile final : public File {
     result ? file_->sync() : file_->mark_clean();
     return result;
   }
-  Result<std::uint64_t> get_size() override { return file_->get_bytes().size(); }
+  Result<std::uint64_t> get_size() override {
+    return disk_.count_call().map([&] { return file_->get_bytes().size(); });
+  }
   void evict_cache(std::uint64_t /*end*/) override {}
 
  private:
@@ -371,7 +377,16 @@ Result<> MemoryDisk::check_sync(const std::string& name) {
   return count_operation();
 }
 
+Result<> MemoryDisk::count_call() {
+  const std::size_t call_index = call_count_++;
+  if (call_index >= first_failing_call_ && call_index - first_failing_call_ < failing_call_count_) {
+    return make_error("call {}: Input/output error", call_index);
+  }
+  return {};
+}
+
 Result<> MemoryDisk::count_operation() {
+  KESTREL_RETURN_IF_ERROR(count_call());
   if (remaining_operation_count_ == 0) {
     return make_error("Input/output error");
   }
@@ -380,6 +395,7 @@ Result<> MemoryDisk::count_operation() {
 }
 
 Result<std::vector<std::string>> MemoryDisk::list_files() {
+  KESTREL_RETURN_IF_ERROR(count_call());
   std::vector<std::string> names;
   names.reserve(files_.size());
   for (const auto& [name, file] : files_) {
@@ -389,6 +405,7 @@ Result<std::vector<std::string>> MemoryDisk::list_files() {
 }
 
 Result<FilePointer> MemoryDisk::open_file(const std::string& name) {
+  KESTREL_RETURN_IF_ERROR(count_call());
   if (!files_.contains(name)) {
     return make_error("cannot open {}: No such file or directory", name);
   }

@@ -61,6 +61,15 @@ class MemoryDisk final : public Disk {
   void add_random_bad_sector();
   /// While set, whatever creates or extends a file fails.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// While set, every read fails. The files stay intact.
+  void set_read_failure(bool should_fail) { should_reads_fail_ = should_fail; }
+  /// Lets `skipped_count` calls of any kind succeed, and fails the next `failure_count`.
+  void fail_calls(std::size_t skipped_count, std::size_t failure_count = 1) {
+    first_failing_call_ = call_count_ + skipped_count;
+    failing_call_count_ = failure_count;
+  }
+  /// Counts the listings, opens, reads, size queries, changes and syncs.
+  [[nodiscard]] std::size_t get_call_count() const { return call_count_; }
   /// While set, every sync fails.
   void set_sync_failure(bool should_fail) {
     failing_name_part_ = should_fail ? std::optional<std::string>{""} : std::nullopt;
@@ -103,6 +112,7 @@ class MemoryDisk final : public Disk {
   void store_file(const std::string& name, Bytes content);
   [[nodiscard]] Result<> check_space(const std::string& name) const;
   Result<> check_sync(const std::string& name);
+  Result<> count_call();
   Result<> count_operation();
   /// Returns a file whose name contains `name_part`, and an offset in its written part.
   std::optional<std::pair<std::string, std::size_t>> draw_written_byte(
@@ -114,6 +124,10 @@ class MemoryDisk final : public Disk {
   std::shared_ptr<Marker> marker_;
   bool is_manual_ = false;
   bool is_full_ = false;
+  bool should_reads_fail_ = false;
+  std::size_t call_count_ = 0;
+  std::size_t first_failing_call_ = 0;
+  std::size_t failing_call_count_ = 0;
   std::optional<std::string> failing_name_part_;
   std::size_t remaining_operation_count_ = SIZE_MAX;
   std::size_t sync_count_ = 0;

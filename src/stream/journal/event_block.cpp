@@ -4,12 +4,10 @@
 #include <utility>
 
 #include "storage/crc32c.h"
-#include "stream/send_array.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel {
 namespace {
-
-constexpr std::size_t kSectorSize = 512;
 
 /// Converts between a previous sequence and its distance from `sequence`. Both are 0 for none.
 Sequence reflect_sequence(Sequence sequence, Sequence value) {
@@ -67,16 +65,8 @@ Result<> decode_block(Bytes block, Sequence first, std::size_t max_count,
 
 ByteBuffer read_surviving_bytes(File& file, std::uint64_t offset) {
   ByteBuffer bytes(std::max(file.get_size().value_or(0), offset) - offset);
-  if (file.read(offset, bytes)) {
-    return bytes;
-  }
-  for (MutableBytes unread{bytes}; !unread.empty();) {
-    const MutableBytes sector = consume_prefix(unread, kSectorSize - offset % kSectorSize);
-    if (!file.read(offset, sector)) {
-      std::ranges::fill(sector, std::byte{0});
-    }
-    offset += sector.size();
-  }
+  std::optional<Error> ignored_error;
+  bytes.resize(read_around_bad_sectors(file, offset, bytes, ignored_error).value_or(0));
   return bytes;
 }
 

@@ -1,0 +1,140 @@
+// The replicas share a disk, so each error affects all three. HashChain fails a test in which a
+// committed command is lost.
+
+#include "replication/log_segment.h"
+#include "running_group_test.h"
+
+namespace kestrel {
+namespace {
+
+using testing::Each;
+
+enum class StopKind : std::uint8_t { kCrash, kCleanStop, kPowerLoss };
+constexpr std::array kStopKinds{StopKind::kCrash, StopKind::kCleanStop, StopKind::kPowerLoss};
+
+/// Uses fsync mode, in which it survives every kind of stop.
+class SharedDiskGroup : public SimulatedGroup {
+ public:
+  SharedDiskGroup() : SimulatedGroup{Durability::kFsync} {
+    start_missing_replicas();
+    run_for(600ms);
+    EXPECT_GE(get_total("checkpoints"), 2 * kReplicaCount);
+  }
+
+  void stop_replicas(StopKind kind) {
+    for (const std::uint8_t index : {0, 1, 2}) {
+      if (kind == StopKind::kCleanStop) {
+        stop_replica(index);
+      } else {
+        kind == StopKind::kCrash ? kill_replica(index) : cut_power(index);
+      }
+    }
+  }
+
+  void set_read_failure(bool should_fail) {
+    for (Host& host : hosts) {
+      host.disk.set_read_failure(should_fail);
+    }
+  }
+
+  std::string find_last_segment(std::uint8_t index) {
+    const auto& names = replication::kSegmentNames;
+    return names.format_name(names.list_numbers(hosts[index].disk).value().back());
+  }
+
+  [[nodiscard]] std::vector<std::string> get_states() const {
+    return {get_state(0), get_state(1), get_state(2)};
+  }
+};
+
+TEST(IoErrorTest, StartsWhoseReadsFailChangeNoFileAndContinueOnceReadsWork) {
+  for (const StopKind kind : kStopKinds) {
+    SharedDiskGroup group;
+    group.stop_replicas(kind);
+    const MemoryDisk::Image image = group.hosts[0].disk.copy_image();
+    group.set_read_failure(true);
+    group.start_missing_replicas();
+    group.run_for(2s);
+    group.stop_replicas(StopKind::kCrash);
+    group.start_missing_replicas();
+    group.run_for(2s);
+    EXPECT_THAT(group.get_states(), Each("failed"));
+    EXPECT_TRUE(group.hosts[0].disk.copy_image() == image);
+    group.set_read_failure(false);
+    EXPECT_TRUE(group.run_until_healthy(2s));
+    EXPECT_EQ(group.get_total("installed_checkpoints"), 0);
+  }
+}
+
+TEST(IoErrorTest, UnreadableSectorsAfterTheSyncedEntriesLoseNothing) {
+  SharedDiskGroup group;
+  group.stop_replicas(StopKind::kCrash);
+  for (const std::uint8_t index : {0, 1, 2}) {
+    MemoryDisk& disk = group.hosts[index].disk;
+    const FilePointer file = disk.open_writable_file(group.find_last_segment(index)).value();
+    const std::uint64_t size = file->get_size().value() + 1024;
+    ASSERT_TRUE(file->resize(size));
+    disk.add_bad_sector(group.find_last_segment(index), size - 1);
+  }
+  group.start_missing_replicas();
+  EXPECT_TRUE(group.run_until_healthy(1s));
+  EXPECT_EQ(group.get_total("recoveries"), 0);
+}
+
+TEST(IoErrorTest, BadSectorIsDiscardedOnlyOnceBothPeersHaveAnswered) {
+  for (const StopKind kind : kStopKinds) {
+    SharedDiskGroup group;
+    group.stop_replicas(kind);
+    MemoryDisk& disk = group.hosts[2].disk;
+    disk.add_bad_sector(group.find_last_segment(2), 0);
+    const MemoryDisk::Image image = disk.copy_image();
+    group.start_replica(1);
+    group.start_replica(2);
+    group.run_for(2s);
+    EXPECT_TRUE(disk.copy_image() == image);
+    group.start_replica(0);
+    EXPECT_TRUE(group.run_until_healthy(3s));
+  }
+}
+
+TEST(IoErrorTest, TwoReplicasWithBadSectorsRecoverFromTheLeader) {
+  SharedDiskGroup group;
+  ASSERT_TRUE(group.get_replica(0).is_leader());
+  for (const std::uint8_t index : {1, 2}) {
+    group.kill_replica(index);
+    group.hosts[index].disk.add_bad_sector(group.find_last_segment(index), 0);
+  }
+  group.start_missing_replicas();
+  EXPECT_TRUE(group.run_until_healthy(3s));
+}
+
+/// The calls are those of a start, and of the first appends.
+TEST(IoErrorTest, NoFailedCallLosesACommit) {
+  constexpr std::size_t kCallCount = 90;
+  for (const StopKind kind : kStopKinds) {
+    SharedDiskGroup group;
+    // The third failure also defeats the second attempt of a read.
+    for (const std::size_t failure_count : {1, 3}) {
+      for (std::size_t call_index = 0; call_index < kCallCount; ++call_index) {
+        SCOPED_TRACE(fmt::format("stop {}, {} failures from call {}", to_underlying(kind),
+                                 failure_count, call_index));
+        group.stop_replicas(kind);
+        for (SimulatedGroup::Host& host : group.hosts) {
+          host.disk.fail_calls(call_index, failure_count);
+        }
+        group.start_missing_replicas();
+        std::ignore = group.run_until_healthy(150ms);
+        group.stop_replicas(StopKind::kCrash);
+        for (SimulatedGroup::Host& host : group.hosts) {
+          host.disk.fail_calls(0, 0);
+        }
+        group.start_missing_replicas();
+        ASSERT_TRUE(group.run_until_healthy(2s));
+        ASSERT_FALSE(testing::Test::HasFailure());
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
