@@ -140,7 +140,8 @@ Result<> TradeJournalWriter::open_file(Sequence sequence) {
 }
 
 /// If intact blocks follow damage, the file becomes the closed file of its range, from which
-/// copy_events takes them.
+/// copy_events takes them. Unreadable blocks stay, and equal events overwrite them with equal
+/// bytes.
 Result<> TradeJournalWriter::resume_blocks() {
   const std::string name = format_name(JournalFileKind::kOpen);
   const auto handle = disk_.open_writable_file(name);
@@ -161,11 +162,15 @@ Result<> TradeJournalWriter::resume_blocks() {
     file_->size += block.size;
   }
   const std::string closed_name = format_name(JournalFileKind::kClosed);
-  if (file_->blocks.size() < blocks.size() && !disk_.open_file(closed_name)) {
-    KESTREL_RETURN_IF_ERROR(file_->handle->sync());
-    KESTREL_RETURN_IF_ERROR(disk_.rename_file(name, closed_name));
-    file_ = OpenFile{file_->range};
-    return resume_blocks();
+  if (file_->blocks.size() < blocks.size()) {
+    const auto has_closed_file = disk_.has_file(closed_name);
+    KESTREL_RETURN_IF_ERROR(has_closed_file);
+    if (!*has_closed_file) {
+      KESTREL_RETURN_IF_ERROR(file_->handle->sync());
+      KESTREL_RETURN_IF_ERROR(disk_.rename_file(name, closed_name));
+      file_ = OpenFile{file_->range};
+      return resume_blocks();
+    }
   }
   last_sequence_ =
       file_->blocks.empty() ? last_sequence_ : file_->blocks.back().get_last_sequence();
@@ -176,8 +181,8 @@ Result<> TradeJournalWriter::resume_blocks() {
 /// if the slots differ in their block, and otherwise the longer one.
 Result<> TradeJournalWriter::resume_tail() {
   const std::string name = format_name(JournalFileKind::kTail);
-  if (!disk_.open_file(name)) {
-    return {};
+  if (const auto has_tail = disk_.has_file(name); has_tail != true) {
+    return has_tail.map([](bool /*has_tail*/) {});
   }
   const auto tail = disk_.open_writable_file(name);
   KESTREL_RETURN_IF_ERROR(tail);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::uint64_t kMaxCopyCount = 1 << 16;  // In one task.
 constexpr std::size_t kMaxFetchTaskCount = 1024;
+constexpr Duration kReadRetryInterval = 250ms;
 
 }  // namespace
 
@@ -33,6 +34,7 @@ void JournalBuilder::start_file(Sequence sequence) {
       [sequence](Worker& worker) {
         worker.reader.reset();
         worker.hole_end = {};
+        worker.read_error.reset();
         return worker.writer.start_file(sequence);
       },
       /*is_copy=*/true);
@@ -102,6 +104,7 @@ void JournalBuilder::on_reply(const Datagram& datagram, MonotonicTime now) {
 
 void JournalBuilder::on_poll(MonotonicTime now) {
   complete_tasks();
+  retry_failed_read(now);
   if (copy_local_events() || is_copying() || submitted_sequence_ >= target_sequence_ || error_) {
     fetcher_.reset();
   } else if (submitted_sequence_ < catalog_.get_trimmed_sequence()) {
@@ -125,6 +128,7 @@ void JournalBuilder::submit_task(std::function<Result<>(Worker&)> run, bool is_c
     *outcome = {worker->result,
                 {writer.get_last_sequence(), writer.get_synced_sequence(), writer.get_open_size()},
                 worker->hole_end,
+                worker->read_error,
                 writer.take_closed_files()};
   };
   tasks_.push_back({disk_.run_task(std::move(task), queue_), is_copy, outcome});
@@ -143,8 +147,11 @@ void JournalBuilder::complete_tasks() {
     }
     state_ = outcome.state;
     if (tasks_.front().is_copy && --copy_task_count_ == 0) {
-      submitted_sequence_ = state_.written_sequence;
+      if (std::exchange(submitted_sequence_, state_.written_sequence) != state_.written_sequence) {
+        stall_timer_.reset();
+      }
       hole_end_ = outcome.hole_end;
+      read_error_ = outcome.read_error;
     }
   }
 }
@@ -154,24 +161,47 @@ bool JournalBuilder::copy_local_events() {
       error_) {
     return false;
   }
+  submit_copy();
+  return true;
+}
+
+void JournalBuilder::submit_copy() {
   const Sequence last = std::min(target_sequence_, submitted_sequence_ + kMaxCopyCount);
   submit_task(
-      [last, make_reader = catalog_.make_reader_factory()](Worker& worker) {
-        TradeJournalReader& reader =
-            worker.reader ? *worker.reader : worker.reader.emplace(make_reader());
-        const Result<> result = worker.writer.copy_events(reader, last);
+      [last, &disk = disk_, layout = catalog_.get_layout()](Worker& worker) {
+        if (!worker.reader || worker.read_error) {
+          worker.reader.emplace(worker.files.emplace(disk), layout);
+        }
+        const Result<> result = worker.writer.copy_events(*worker.reader, last);
         const Sequence position = worker.writer.get_last_sequence();
-        worker.hole_end = position < last ? reader.find_hole_end(position + 1) : position;
+        worker.hole_end = position < last ? worker.reader->find_hole_end(position + 1) : position;
+        worker.read_error = position < last ? worker.files->get_error() : std::nullopt;
         return result;
       },
       /*is_copy=*/true);
-  return true;
+}
+
+/// Reads again only while the peers supply nothing.
+void JournalBuilder::retry_failed_read(MonotonicTime now) {
+  const bool has_advanced =
+      std::exchange(polled_sequence_, submitted_sequence_) != submitted_sequence_;
+  if (has_advanced || !has_read_error() || is_copying()) {
+    read_retry_time_ = now + kReadRetryInterval;
+  } else if (now >= read_retry_time_ && submitted_sequence_ < target_sequence_ && !error_) {
+    if (std::exchange(reported_sequence_, submitted_sequence_ + 1) != submitted_sequence_ + 1) {
+      spdlog::error("no peer supplies event {} of the trade journal, so its read is repeated: {}",
+                    submitted_sequence_ + 1, read_error_->message);
+    }
+    submit_copy();
+  }
 }
 
 void JournalBuilder::fetch_events(MonotonicTime now) {
   if (!fetcher_) {
     refusals_ = {};
-    stall_timer_.reset();
+    if (!has_read_error()) {
+      stall_timer_.reset();
+    }
     fetcher_.emplace(context_, submitted_sequence_, [this](EventSpan events, Sequence) {
       events = get_events_after(events, submitted_sequence_);
       if (!events.empty() && events.front().sequence == submitted_sequence_ + 1) {
@@ -229,6 +259,12 @@ void JournalBuilder::skip_unavailable_events() {
     catalog_.raise_trimmed_sequence(
         std::min(last, catalog_.get_layout().get_file_range(submitted_sequence_ + 1).last));
     return;
+  }
+  if (has_read_error()) {
+    if (!lost_range) {
+      return;
+    }
+    last = std::min(last, lost_range->last);
   }
   last = std::min({last, hole_end_, target_sequence_});
   const std::uint64_t count = catalog_.add_lost_range({submitted_sequence_, last});

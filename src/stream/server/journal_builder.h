@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "storage/tolerant_reader.h"
 #include "stream/client/range_fetcher.h"
 #include "stream/running_timer.h"
 #include "stream/server/journal_catalog.h"
@@ -14,7 +15,8 @@ namespace kestrel {
 
 /// Drives a TradeJournalWriter on a disk thread. It fills files with whatever this disk still has,
 /// in any format, and fetches the rest from the other replicas. Backfill, repair and migration are
-/// all this one operation. Events that no replica has become a hole.
+/// all this one operation. Events that no replica has become a hole, unless this disk may have them
+/// in unreadable sectors: it then reads those again until that succeeds or a peer has the events.
 class JournalBuilder {
  public:
   /// How long it waits for the second peer to supply events that the first has trimmed.
@@ -52,6 +54,10 @@ class JournalBuilder {
   [[nodiscard]] bool is_idle() const {
     return tasks_.empty() && submitted_sequence_ >= target_sequence_;
   }
+  /// Returns true while the next event may be on this disk, which has failed to read it.
+  [[nodiscard]] bool has_read_error() const {
+    return read_error_ && submitted_sequence_ < hole_end_;
+  }
   [[nodiscard]] std::size_t get_task_count() const { return tasks_.size(); }
   /// Returns how long the peers have supplied nothing, without this process's own pauses.
   [[nodiscard]] Duration get_stall_duration() const { return stall_timer_.get_elapsed(); }
@@ -71,14 +77,17 @@ class JournalBuilder {
   /// Only the disk thread uses it.
   struct Worker {
     TradeJournalWriter writer;
+    std::optional<TolerantReader> files;  // Those of `reader`.
     std::optional<TradeJournalReader> reader;
     Sequence hole_end{};  // This disk lacks the events from the writer's position through this.
+    std::optional<Error> read_error;  // It may have caused that hole.
     Result<> result;
   };
   struct Outcome {
     Result<> result;
     WriterState state;
     Sequence hole_end{};
+    std::optional<Error> read_error;
     std::vector<ClosedFile> closed_files;
   };
   struct Task {
@@ -93,6 +102,8 @@ class JournalBuilder {
   };
 
   void submit_task(std::function<Result<>(Worker&)> run, bool is_copy = false);
+  void submit_copy();
+  void retry_failed_read(MonotonicTime now);
   void fetch_events(MonotonicTime now);
   void skip_unavailable_events();
   void skip_through(Sequence sequence);
@@ -109,6 +120,10 @@ class JournalBuilder {
   Sequence submitted_sequence_{};
   Sequence target_sequence_{};
   Sequence hole_end_{};
+  std::optional<Error> read_error_;
+  Sequence polled_sequence_{};    // The submitted sequence at the last poll.
+  Sequence reported_sequence_{};  // The last one whose read error was logged.
+  MonotonicTime read_retry_time_;
   std::optional<RangeFetcher> fetcher_;
   std::array<Refusal, kReplicaCount> refusals_;  // The latest of each peer.
   RunningTimer stall_timer_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <stdexcept>
 
 #include "storage/checksummed_file.h"
 
@@ -26,7 +27,11 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
     : disk_{disk},
       genesis_{context.genesis},
       layout_{JournalLayout::from_segment_size(context.config.replication.segment_bytes)} {
-  const auto names = disk.list_files().value_or(std::vector<std::string>{});
+  const auto listing = disk.list_files();
+  if (!listing) {
+    throw std::runtime_error{listing.error().message};
+  }
+  const std::vector<std::string>& names = *listing;
   layout_ = JournalLayout::from_names(names).value_or(layout_);
   progress_ = load_progress(disk);
   lost_ranges_ = LostRanges::load(disk);

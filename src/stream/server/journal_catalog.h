@@ -39,6 +39,7 @@ class JournalCatalog {
   [[nodiscard]] static Result<> store_day_starts(Disk& disk, std::span<const Sequence> sequences);
 
   /// Lists the files before the one that contains `live_sequence`, or the first that is kept.
+  /// Throws std::runtime_error if that fails.
   JournalCatalog(const NodeContext& context, Disk& disk, Sequence live_sequence);
 
   void add_closed_file(const ClosedFile& file);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <stdexcept>
 
 #include "stream/send_array.h"
 
@@ -19,7 +20,9 @@ constexpr Duration kIdleMaintenanceInterval = 1s;
 
 TradeJournalReader open_reader(Disk& disk, std::uint8_t generation) {
   auto reader = TradeJournalReader::open(disk, generation);
-  KESTREL_ASSERT(reader, "cannot open the trade journal: {}", reader.error().message);
+  if (!reader) {
+    throw std::runtime_error{reader.error().message};
+  }
   return std::move(*reader);
 }
 
@@ -187,8 +190,8 @@ void TradeStore::release_events() {
       recent_events_.has_spare_block() ? size : size - std::min(size, batch_size_);
   const std::uint64_t kept_count = std::clamp(max_size, capacity_, scale_count(capacity_));
   const Sequence limit = last_sequence_ - std::min(kept_count, size);
-  const bool is_filled_by_peers =
-      !get_write_error() && builder_.get_submitted_sequence() < get_memory_start();
+  const bool is_filled_by_peers = !get_write_error() && !builder_.has_read_error() &&
+                                  builder_.get_submitted_sequence() < get_memory_start();
   recent_events_.release_through(
       is_filled_by_peers ? limit : std::min(limit, builder_.get_synced_sequence()));
 }

@@ -22,7 +22,8 @@ class TradeStore {
   /// While the disk stalls, memory holds this many times as much in addition: 25 s in all.
   static constexpr std::size_t kHeldMultiple = 7;
 
-  /// Opens the journal. Blocks for the time that reading one file takes.
+  /// Opens the journal. Blocks for the time that reading one file takes. Throws std::runtime_error,
+  /// and writes nothing, if it cannot list the directory.
   TradeStore(const NodeContext& context, Disk& disk);
   TradeStore(const TradeStore&) = delete;
   TradeStore& operator=(const TradeStore&) = delete;

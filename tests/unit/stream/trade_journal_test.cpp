@@ -132,6 +132,40 @@ class TradeJournalTest : public StreamFixture {
     }
   }
 
+  void visit_disks(const std::function<void(MemoryDisk&)>& visit) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      visit(endpoints_[make_sequencer_node(index)].disk);
+    }
+  }
+
+  /// Leaves the journals as the only copies of the events. A start that fails is repeated.
+  void restart_from_checkpoint(const std::function<void(MemoryDisk&)>& inject_fault) {
+    const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+    for (auto& server : servers_) {
+      server->on_stop();
+      server.reset();
+    }
+    visit_disks(inject_fault);
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      while (!servers_[index]) {
+        try {
+          start_server(index);
+        } catch (const std::runtime_error& error) {
+          EXPECT_TRUE(std::string_view{error.what()}.ends_with("Input/output error"));
+        }
+      }
+      Bytes remaining = checkpoint;
+      servers_[index]->load_state(remaining);
+    }
+  }
+
+  void expect_no_loss_after_more_trades() {
+    commit_trades(kAccount, 1100);
+    ASSERT_TRUE(run_until_synced());
+    EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 0);
+    ASSERT_EQ(read_journal(), events_);
+  }
+
   std::uint32_t day_number_ = 1;
   std::optional<RangeFetcher> fetcher_;
   std::vector<StreamEvent> fetched_events_;
@@ -472,6 +506,45 @@ TEST_F(TradeJournalTest, EveryEventWithOneIntactCopyIsRestoredAndTheRestIsAHole)
   }
   EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 256);
   EXPECT_FALSE(servers_[kReplicaIndex]->is_backfilling());
+}
+
+TEST_F(TradeJournalTest, ReadErrorsOnEveryDiskDuringAQueryOrAStartLoseNoEvent) {
+  config_.replication.segment_bytes = 16 << 10;
+  start_nodes();
+  commit_trades(kAccount, 1900);  // A closed file, an open one and a tail.
+  const auto fail_reads = [](MemoryDisk& disk) { disk.set_read_failure(true); };
+  for (const bool fails_at_start : {false, true}) {
+    ASSERT_TRUE(run_until_synced());
+    restart_from_checkpoint([&](MemoryDisk& disk) { disk.set_read_failure(fails_at_start); });
+    run_for(10ms);
+    visit_disks(fail_reads);
+    for (auto& server : servers_) {
+      server->on_read_error(Sequence{1});
+      server->on_read_error(get_last_sequence() - 300);
+    }
+    commit_trades(kAccount, 600);
+    run_for(500ms);
+    visit_disks([](MemoryDisk& disk) { disk.set_read_failure(false); });
+    expect_no_loss_after_more_trades();
+  }
+}
+
+TEST_F(TradeJournalTest, NoFailedCallOfAStartOnEveryDiskLosesAnEvent) {
+  config_.replication.segment_bytes = 16 << 10;
+  start_nodes();
+  commit_trades(kAccount, 1900);
+  ASSERT_TRUE(run_until_synced());
+  constexpr std::size_t kCallCount = 100;
+  for (std::size_t call_index = 0; call_index < kCallCount; ++call_index) {
+    SCOPED_TRACE(call_index);
+    // The third failure also defeats the second attempt of a read.
+    restart_from_checkpoint(
+        [&](MemoryDisk& disk) { disk.fail_calls(call_index / 2, 1 + call_index % 2 * 2); });
+    commit_trades(kAccount, 1024);
+    ASSERT_TRUE(run_until_synced());
+    visit_disks([](MemoryDisk& disk) { disk.fail_calls(0, 0); });
+    ASSERT_EQ(read_journal(), events_);
+  }
 }
 
 TEST_F(TradeJournalTest, ReplicaWithNothingToDiscardInstallsAtOnce) {
