@@ -9,20 +9,21 @@ EngineReplay::EngineReplay(const NodeContext& node)
     : context_{node.node_id, node.nonce, node.config, node.genesis, transport_, metrics_},
       engine_{make_engine(context_, channels_)} {}
 
-Result<bool> EngineReplay::load_checkpoint(const RecordFile& checkpoint) {
+Result<> EngineReplay::load_checkpoint(const RecordFile& checkpoint, RecordStore& store) {
   if (checkpoint.path.empty()) {
-    return true;
+    return {};
   }
-  const auto image = read_checkpoint(checkpoint.path);
-  KESTREL_RETURN_IF_ERROR(image);
-  if (!*image || (*image)->get_cursor().index != checkpoint.start_index) {
-    return false;
+  const auto stored = read_checkpoint(checkpoint.path);
+  KESTREL_RETURN_IF_ERROR(stored);
+  const auto& image = stored->image;
+  if (!image || image->get_cursor().index != checkpoint.start_index) {
+    return tl::unexpected{store.mark_damage(checkpoint, stored->read_error)};
   }
-  KESTREL_RETURN_IF_ERROR((*image)->check_support(machine_));
-  (*image)->load_into(machine_);
-  cursor_ = (*image)->get_cursor();
+  KESTREL_RETURN_IF_ERROR(image->check_support(machine_));
+  image->load_into(machine_);
+  cursor_ = image->get_cursor();
   buffer_start_ = {cursor_.index + 1};
-  return true;
+  return {};
 }
 
 ByteBuffer EngineReplay::save_checkpoint() const {
@@ -35,8 +36,7 @@ ByteBuffer EngineReplay::save_checkpoint() const {
 Result<bool> EngineReplay::apply_next_entry(const RecordFiles& files, RecordStore& store,
                                             bool should_buffer) {
   const auto fail_on_corruption = [&] {
-    store.mark_corrupt(reader_.get_segment());
-    return make_error("{} is corrupt", reader_.get_segment().path.native());
+    return tl::unexpected{store.mark_damage(reader_.get_segment(), reader_.get_read_error())};
   };
   if (reader_.is_at_end()) [[unlikely]] {
     // The last one has the fewest entries to skip.

@@ -17,8 +17,8 @@ class EngineReplay {
   EngineReplay(const EngineReplay&) = delete;
   EngineReplay& operator=(const EngineReplay&) = delete;
 
-  /// Must precede the first entry. Returns false if `checkpoint` is corrupt.
-  [[nodiscard]] Result<bool> load_checkpoint(const RecordFile& checkpoint);
+  /// Must precede the first entry. Marks a corrupt `checkpoint` in `store`, and fails.
+  [[nodiscard]] Result<> load_checkpoint(const RecordFile& checkpoint, RecordStore& store);
   [[nodiscard]] ByteBuffer save_checkpoint() const;
 
   /// Returns false if no segment of `files` has the next entry. Marks a corrupt one in `store`, and

@@ -7,9 +7,9 @@
 namespace kestrel::record {
 
 Result<bool> EntryReader::open_segment(const RecordFile& segment, LogPosition position) {
-  std::optional<Error> read_error;
+  read_error_.reset();
   auto reader = open_posix_file(segment.path, O_RDONLY).and_then([&](FilePointer file) {
-    return replication::SegmentReader::open(std::move(file), segment.path, read_error);
+    return replication::SegmentReader::open(std::move(file), segment.path, read_error_);
   });
   KESTREL_RETURN_IF_ERROR(reader);
   // A live segment grows. What was read beyond its last index may have been replaced since.
@@ -43,7 +43,9 @@ Result<bool> EntryReader::open_segment(const RecordFile& segment, LogPosition po
 std::optional<StoredEntry> EntryReader::read_entry() {
   if (unread_entries_.empty()) [[unlikely]] {
     buffer_.clear();
-    std::ignore = reader_->read_entries(buffer_end_, buffer_);  // A bad sector ends the entries.
+    if (const Result<> result = reader_->read_entries(buffer_end_, buffer_); !result) {
+      read_error_ = result.error();
+    }
     unread_entries_ = buffer_;
   }
   const auto entry = consume_entry(unread_entries_);
@@ -55,11 +57,12 @@ std::optional<StoredEntry> EntryReader::read_entry() {
   return entry;
 }
 
-Result<std::optional<std::uint64_t>> find_last_intact_index(const RecordFile& file) {
+Result<IntactPart> find_intact_part(const RecordFile& file) {
   if (file.kind == FileKind::kCheckpoint) {
-    return read_checkpoint(file.path).map([&](const auto& image) {
-      return image && image->get_cursor().index == file.start_index ? std::optional{file.last_index}
-                                                                    : std::nullopt;
+    return read_checkpoint(file.path).map([&](const StoredCheckpoint& stored) {
+      const bool is_intact = stored.image && stored.image->get_cursor().index == file.start_index;
+      return IntactPart{is_intact ? std::optional{file.last_index} : std::nullopt,
+                        stored.read_error};
     });
   }
   EntryReader reader;
@@ -67,7 +70,8 @@ Result<std::optional<std::uint64_t>> find_last_intact_index(const RecordFile& fi
   while (!reader.is_at_end() && reader.read_entry()) {
   }
   const std::uint64_t index = reader.get_cursor().index;
-  return index > file.start_index ? std::optional{index} : std::nullopt;
+  return IntactPart{index > file.start_index ? std::optional{index} : std::nullopt,
+                    reader.get_read_error()};
 }
 
 }  // namespace kestrel::record

@@ -5,6 +5,7 @@
 
 #include "replication/log_segment.h"
 #include "storage/posix_disk.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel::record {
 
@@ -95,18 +96,19 @@ bool has_entries(const RecordFiles& files, const FileExtent& segment) {
   return index >= segment.last_index;
 }
 
-Result<std::optional<replication::CheckpointImage>> read_checkpoint(const fs::path& path) {
+Result<StoredCheckpoint> read_checkpoint(const fs::path& path) {
   const auto disk = open_posix_disk_reader(path.parent_path());
   KESTREL_RETURN_IF_ERROR(disk);
-  auto file = read_checksummed_file(**disk, path.filename(), replication::kCheckpointVersions);
+  TolerantReader reader{**disk};
+  auto file = read_checksummed_file(reader, path.filename(), replication::kCheckpointVersions);
   KESTREL_RETURN_IF_ERROR(file);
   if (file->status == FileStatus::kMissing) {
     return make_error("{} has been moved", path.native());
   }
   if (file->status == FileStatus::kCorrupt) {
-    return std::nullopt;
+    return StoredCheckpoint{.read_error = reader.get_error()};
   }
-  return replication::CheckpointImage{std::move(file->payload)};
+  return StoredCheckpoint{replication::CheckpointImage{std::move(file->payload)}};
 }
 
 std::uint64_t get_file_size(const fs::path& path) {

@@ -61,9 +61,12 @@ void sort_files(RecordFiles& files);
 /// Returns whether the segments of `files` have every entry of `segment`.
 [[nodiscard]] bool has_entries(const RecordFiles& files, const FileExtent& segment);
 
-/// Returns std::nullopt if the file is corrupt.
-[[nodiscard]] Result<std::optional<replication::CheckpointImage>> read_checkpoint(
-    const std::filesystem::path& path);
+struct StoredCheckpoint {
+  std::optional<replication::CheckpointImage> image;  // Unset if it is corrupt or unreadable.
+  std::optional<Error> read_error;
+};
+
+[[nodiscard]] Result<StoredCheckpoint> read_checkpoint(const std::filesystem::path& path);
 
 /// Returns 0 if the file does not exist.
 [[nodiscard]] std::uint64_t get_file_size(const std::filesystem::path& path);

@@ -226,12 +226,7 @@ RecordReader::FileView::FileView(std::uint8_t file_generation, RecordFiles all_f
 
 Result<std::unique_ptr<EngineReplay>> RecordReader::start_replay(const RecordFile& checkpoint) {
   auto replay = std::make_unique<EngineReplay>(node_);
-  const auto is_loaded = replay->load_checkpoint(checkpoint);
-  KESTREL_RETURN_IF_ERROR(is_loaded);
-  if (!*is_loaded) {
-    store_.mark_corrupt(checkpoint);
-    return make_error("{} is corrupt", checkpoint.path.native());
-  }
+  KESTREL_RETURN_IF_ERROR(replay->load_checkpoint(checkpoint, store_));
   return replay;
 }
 

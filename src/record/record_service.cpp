@@ -295,6 +295,7 @@ void RecordService::run_maintenance(const std::stop_token& stop_token) {
     lock.unlock();
     store_->enforce_limit();
     if (read_clocks().monotonic >= repair_time) {
+      store_->retry_unreadable_files();
       repair_from_peers(stop_token);
       repair_time = read_clocks().monotonic + kRepairInterval;
     }

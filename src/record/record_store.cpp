@@ -6,6 +6,7 @@
 #include "core/directory.h"
 #include "record/entry_reader.h"
 #include "storage/posix_open_file.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel::record {
 namespace {
@@ -35,13 +36,15 @@ Result<> rename_durably(const fs::path& path, const fs::path& new_path) {
   return sync_parent_directory(new_path);
 }
 
-/// Syncs each batch, so that no burst delays the log's syncs.
+/// Syncs each batch, so that no burst delays the log's syncs. The caller verifies the copy, and may
+/// need only the part before a bad sector.
 Result<> copy_content(const fs::path& source_path, File& destination) {
   const auto source = open_posix_file(source_path, O_RDONLY);
   KESTREL_RETURN_IF_ERROR(source);
   ByteBuffer batch(kCopyBatchSize);
   for (std::uint64_t offset = 0;; offset += batch.size()) {
-    const auto size = (*source)->read(offset, batch);
+    std::optional<Error> ignored_error;
+    const auto size = read_around_bad_sectors(**source, offset, batch, ignored_error);
     KESTREL_RETURN_IF_ERROR(size);
     KESTREL_RETURN_IF_ERROR(destination.write(offset, Bytes{batch}.first(*size)));
     if (*size < batch.size()) {
@@ -57,11 +60,18 @@ Result<> write_verified_file(const RecordFile& target, const FileProducer& write
   KESTREL_RETURN_IF_ERROR(write_content(**file));
   KESTREL_RETURN_IF_ERROR((*file)->sync());
   (*file)->evict_cache(get_file_size(target.path));
-  const auto last_index = find_last_intact_index(target);
-  KESTREL_RETURN_IF_ERROR(last_index);
-  return *last_index == target.last_index
-             ? Result<>{}
-             : make_error("the copy {} is corrupt", target.path.native());
+  const auto part = find_intact_part(target);
+  KESTREL_RETURN_IF_ERROR(part);
+  if (part->last_index != target.last_index) {
+    return tl::unexpected{part->read_error.value_or(
+        Error{fmt::format("the copy {} is corrupt", target.path.native())})};
+  }
+  return {};
+}
+
+bool is_needed(const RecordFile& file, std::uint64_t end_index) {
+  return file.kind == FileKind::kSegment ? file.start_index < end_index
+                                         : file.start_index <= end_index;
 }
 
 bool has_content(const RecordFiles& files, const FileExtent& extent) {
@@ -91,38 +101,48 @@ RecordStore::RecordStore(const Deployment& deployment, const NodeConfig& node,
       corruption_count_{metrics.add_counter("record_corrupt_files_total",
                                             "Corrupt files found in the order record")} {}
 
-bool RecordStore::retain_file(const std::string& name) {
+Result<bool> RecordStore::retain_file(const std::string& name) {
   if (!config_.is_enabled) {
     return false;
   }
-  const auto move_file = [&]() -> Result<> {
-    if (!has_capacity()) {
-      return make_error("it has {} bytes, and its limit is {}; run `kestrel orders archive`",
-                        get_retained_size(), get_size_limit());
-    }
-    // The file is committed, and a segment has a successor that gives its end.
-    const auto files = list_live_files(data_directory_, UINT64_MAX);
-    KESTREL_RETURN_IF_ERROR(files);
-    const auto file = std::ranges::find(*files, data_directory_ / name, &RecordFile::path);
-    if (file == files->end() || file->last_index == UINT64_MAX) {
-      return make_error("the log has been replaced");
-    }
-    const fs::path new_path = retained_directory_ / file->format_name();
-    KESTREL_RETURN_IF_ERROR(create_durable_directories(retained_directory_));
-    const std::uint64_t added_size = get_file_size(file->path) - get_file_size(new_path);
-    KESTREL_RETURN_IF_ERROR(rename_durably(file->path, new_path));
-    const std::scoped_lock lock{mutex_};
-    size_.add(added_size);
-    last_intact_indexes_.erase(new_path);
-    return {};
-  };
-  const Result<> result = move_file();
-  if (!result) {
-    spdlog::error("the order record does not keep {}: {}", name, result.error().message);
-    const std::scoped_lock lock{mutex_};
-    dropped_count_.add();
+  std::string reason;
+  if (!has_capacity()) {
+    reason = fmt::format("it has {} bytes, and its limit is {}; run `kestrel orders archive`",
+                         get_retained_size(), get_size_limit());
+  } else if (auto is_moved = move_into_record(name); is_moved == false) {
+    reason = "the log has been replaced";
+  } else if (std::error_code error;
+             is_moved || fs::space(data_directory_, error).available >= min_free_size_) {
+    return is_moved;  // An unknown free size is the maximal value.
+  } else {
+    reason = is_moved.error().message;
   }
-  return result.has_value();
+  spdlog::error("the order record does not keep {}: {}", name, reason);
+  const std::scoped_lock lock{mutex_};
+  dropped_count_.add();
+  return false;
+}
+
+/// Returns false if the file's end is unknown.
+Result<bool> RecordStore::move_into_record(const std::string& name) {
+  // The file is committed, and a segment has a successor that gives its end.
+  const auto files = list_live_files(data_directory_, UINT64_MAX);
+  KESTREL_RETURN_IF_ERROR(files);
+  const auto file = std::ranges::find(*files, data_directory_ / name, &RecordFile::path);
+  if (file == files->end() || file->last_index == UINT64_MAX) {
+    return false;
+  }
+  const fs::path new_path = retained_directory_ / file->format_name();
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(retained_directory_));
+  const std::uint64_t old_size = get_file_size(new_path);
+  const Result<> result = rename_durably(file->path, new_path);
+  const std::uint64_t new_size = get_file_size(new_path);  // Only the sync may have failed.
+  const std::scoped_lock lock{mutex_};
+  size_.add(new_size - old_size);
+  KESTREL_RETURN_IF_ERROR(result);
+  damages_.erase(new_path);
+  damages_.erase(file->path);
+  return true;
 }
 
 void RecordStore::enforce_limit() {
@@ -160,25 +180,33 @@ void RecordStore::enforce_limit() {
   }
 }
 
-// A file moves from live to retained to archived, so this order misses none.
 Result<RecordFiles> RecordStore::list_files(std::uint64_t readable_index) {
-  auto files = list_local_files(readable_index);
-  KESTREL_RETURN_IF_ERROR(files);
-  const auto archived_files = list_archived_files(generation_);
-  KESTREL_RETURN_IF_ERROR(archived_files);
-  files->insert(files->end(), archived_files->begin(), archived_files->end());
-  sort_files(*files);
-  return files;
+  return list_whole_files(readable_index, /*includes_archive=*/true).map([this](RecordFiles files) {
+    apply_corruption(files);
+    return files;
+  });
 }
 
 Result<RecordFiles> RecordStore::list_local_files(std::uint64_t readable_index) {
+  return list_whole_files(readable_index, /*includes_archive=*/false)
+      .map([this](RecordFiles files) {
+        apply_corruption(files);
+        return files;
+      });
+}
+
+// A file moves from live to retained to archived, so this order misses none.
+Result<RecordFiles> RecordStore::list_whole_files(std::uint64_t readable_index,
+                                                  bool includes_archive) const {
   RecordFiles files{RecordFile{}};
-  for (const auto& part : {list_live_files(data_directory_, readable_index),
-                           list_stored_files(retained_directory_, FileLocation::kRetained)}) {
+  for (const auto& part :
+       {list_live_files(data_directory_, readable_index),
+        list_stored_files(retained_directory_, FileLocation::kRetained),
+        includes_archive ? list_stored_files(archive_directory_, FileLocation::kArchived)
+                         : RecordFiles{}}) {
     KESTREL_RETURN_IF_ERROR(part);
     files.insert(files.end(), part->begin(), part->end());
   }
-  apply_corruption(files);
   return files;
 }
 
@@ -190,6 +218,9 @@ Result<RecordFiles> RecordStore::list_archived_files(std::uint8_t generation) {
     if (entry->path().filename().native().starts_with(format_generation_prefix(generation))) {
       directories.push_back(entry->path() / format_engine_name(node_id_));
     }
+  }
+  if (error && error != std::errc::no_such_file_or_directory && generation != generation_) {
+    return make_error("cannot list {}: {}", config_.archive_directory.native(), error.message());
   }
   if (directories.size() > 1) {
     return make_error("{} has generation {} of several clusters",
@@ -205,13 +236,13 @@ Result<RecordFiles> RecordStore::list_archived_files(std::uint8_t generation) {
   return files;
 }
 
-void RecordStore::apply_corruption(RecordFiles& files) {
+void RecordStore::apply_corruption(RecordFiles& files, bool omits_unreadable_parts) {
   const std::scoped_lock lock{mutex_};
   RecordFiles intact_files;
   for (RecordFile& file : files) {
-    if (const auto entry = last_intact_indexes_.find(file.path);
-        entry != last_intact_indexes_.end()) {
-      file.last_index = std::min(file.last_index, entry->second);
+    if (const auto entry = damages_.find(file.path);
+        entry != damages_.end() && (omits_unreadable_parts || !entry->second.read_error)) {
+      file.last_index = std::min(file.last_index, entry->second.usable_part.last_index);
       if (file.last_index <= file.start_index) {
         continue;
       }
@@ -222,21 +253,42 @@ void RecordStore::apply_corruption(RecordFiles& files) {
   sort_files(files);
 }
 
-void RecordStore::mark_corrupt(const RecordFile& file) {
-  spdlog::error("{} is corrupt after index {}", file.path.native(), file.last_index);
+Error RecordStore::mark_damage(const RecordFile& file, const std::optional<Error>& read_error) {
+  const Error error = read_error.value_or(Error{file.path.native() + " is corrupt"});
+  spdlog::error("the order record is unusable after index {}: {}", file.last_index, error.message);
   const std::scoped_lock lock{mutex_};
-  last_intact_indexes_[file.path] = file.last_index;
+  damages_.insert_or_assign(file.path, Damage{file, read_error});
   corruption_count_.add();
+  return error;
+}
+
+void RecordStore::retry_unreadable_files() {
+  std::unique_lock lock{mutex_};
+  const auto damages = damages_;
+  lock.unlock();
+  for (const auto& [path, damage] : damages) {
+    if (!damage.read_error) {
+      continue;
+    }
+    RecordFile file = damage.usable_part;
+    file.last_index += file.kind == FileKind::kSegment ? 1 : 0;
+    const auto part = find_intact_part(file);
+    // The next reader marks any other damage.
+    if (std::error_code error; part ? !part->read_error : !fs::exists(path, error) && !error) {
+      const std::scoped_lock erase_lock{mutex_};
+      damages_.erase(path);
+    }
+  }
 }
 
 Result<bool> RecordStore::verify_file(const RecordFile& file) {
-  return find_last_intact_index(file).map([&](std::optional<std::uint64_t> last_index) {
-    if (last_index != file.last_index) {
-      RecordFile intact_part = file;
-      intact_part.last_index = last_index.value_or(file.start_index);
-      mark_corrupt(intact_part);
+  return find_intact_part(file).map([&](const IntactPart& part) {
+    if (part.last_index != file.last_index) {
+      RecordFile usable_part = file;
+      usable_part.last_index = part.last_index.value_or(file.start_index);
+      mark_damage(usable_part, part.read_error);
     }
-    return last_index == file.last_index;
+    return part.last_index == file.last_index;
   });
 }
 
@@ -256,7 +308,7 @@ Result<> RecordStore::add_file(const FileExtent& extent, const FileProducer& wri
   }
   const std::scoped_lock lock{mutex_};
   size_.add(is_retained ? get_file_size(path) - old_size : 0);
-  last_intact_indexes_.erase(path);
+  damages_.erase(path);
   return {};
 }
 
@@ -266,16 +318,15 @@ Result<> RecordStore::archive_files(std::uint64_t end_index, std::uint64_t reada
     return file.write(
         0, encode_checksummed_file(replication::kCheckpointVersions.newest, genesis_image));
   }));
-  const auto files = list_files(readable_index);
+  const auto files = list_files_to_archive(end_index, readable_index);
   KESTREL_RETURN_IF_ERROR(files);
   RecordFiles unverified_files;
   std::ranges::copy_if(*files, std::back_inserter(unverified_files), [](const RecordFile& file) {
     return file.location == FileLocation::kArchived;
   });
   for (const RecordFile& file : *files) {
-    const bool is_needed = file.kind == FileKind::kSegment ? file.start_index < end_index
-                                                           : file.start_index <= end_index;
-    if (!is_needed || file.location == FileLocation::kArchived || file.path.empty()) {
+    if (!is_needed(file, end_index) || file.location == FileLocation::kArchived ||
+        file.path.empty()) {
       continue;
     }
     if (should_stop()) {
@@ -294,6 +345,28 @@ Result<> RecordStore::archive_files(std::uint64_t end_index, std::uint64_t reada
     KESTREL_RETURN_IF_ERROR(archive_file(file, *archived_files));
   }
   return {};
+}
+
+/// The archiving of a file's readable part removes the file, so other files must have the rest.
+Result<RecordFiles> RecordStore::list_files_to_archive(std::uint64_t end_index,
+                                                       std::uint64_t readable_index) {
+  retry_unreadable_files();
+  auto stored_files = list_whole_files(readable_index, /*includes_archive=*/true);
+  KESTREL_RETURN_IF_ERROR(stored_files);
+  RecordFiles readable_files = *stored_files;
+  apply_corruption(readable_files);
+  apply_corruption(*stored_files, /*omits_unreadable_parts=*/false);
+  for (const RecordFile& file : *stored_files) {
+    const auto has_index = [&](const IndexRange& range) {
+      return range.start_index <= file.start_index && file.start_index <= range.last_index;
+    };
+    if (is_needed(file, end_index) && !has_content(readable_files, file) &&
+        (file.kind == FileKind::kSegment ||
+         std::ranges::none_of(find_replayable_ranges(readable_files), has_index))) {
+      return make_error("{} is unreadable, and no peer has supplied a copy", file.path.native());
+    }
+  }
+  return readable_files;
 }
 
 Result<> RecordStore::archive_file(const RecordFile& file, const RecordFiles& archived_files) {

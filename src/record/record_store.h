@@ -22,8 +22,9 @@ class RecordStore {
               Metrics& metrics);
 
   /// Moves the file `name` of the data directory into the record. Returns false, and leaves it, if
-  /// the record is disabled or full. It is the Disk's retire handler.
-  [[nodiscard]] bool retain_file(const std::string& name);
+  /// the record is disabled or full. It is the Disk's retire handler. An I/O error is an error only
+  /// while the disk has room to keep the file where it is.
+  [[nodiscard]] Result<bool> retain_file(const std::string& name);
   /// Measures the record and its disk. If that is about to fill, deletes the oldest retained files.
   void enforce_limit();
   [[nodiscard]] bool has_capacity() const { return size_.get_value() < limit_.get_value(); }
@@ -35,20 +36,33 @@ class RecordStore {
   /// As above, but does not access the archive, which may be remote.
   [[nodiscard]] Result<RecordFiles> list_local_files(std::uint64_t readable_index);
   [[nodiscard]] Result<RecordFiles> list_archived_files(std::uint8_t generation);
-  /// `file` is intact only through its `last_index`, and a checkpoint not at all.
-  void mark_corrupt(const RecordFile& file);
+  /// `file` is usable only through its `last_index`, and a checkpoint not at all. With a
+  /// `read_error`, that lasts until retry_unreadable_files succeeds. Returns a description.
+  Error mark_damage(const RecordFile& file, const std::optional<Error>& read_error);
+  void retry_unreadable_files();
 
   /// Durably adds a retained or archived file, after it has read it back.
   [[nodiscard]] Result<> add_file(const FileExtent& extent, const FileProducer& write_content);
   /// Makes the archive have every file that starts before `end_index`, and the checkpoint there.
-  /// Only then it deletes the retained ones. `genesis_image` is the checkpoint 0.
+  /// Only then it deletes the retained ones. `genesis_image` is the checkpoint 0. Fails if it would
+  /// omit entries because of a read error.
   [[nodiscard]] Result<> archive_files(std::uint64_t end_index, std::uint64_t readable_index,
                                        Bytes genesis_image,
                                        const std::function<bool()>& should_stop);
 
  private:
-  void apply_corruption(RecordFiles& files);
-  /// Marks `file` if it is corrupt.
+  struct Damage {
+    RecordFile usable_part;
+    std::optional<Error> read_error;
+  };
+
+  [[nodiscard]] Result<bool> move_into_record(const std::string& name);
+  [[nodiscard]] Result<RecordFiles> list_whole_files(std::uint64_t readable_index,
+                                                     bool includes_archive) const;
+  void apply_corruption(RecordFiles& files, bool omits_unreadable_parts = true);
+  [[nodiscard]] Result<RecordFiles> list_files_to_archive(std::uint64_t end_index,
+                                                          std::uint64_t readable_index);
+  /// Marks `file` if it is corrupt or unreadable.
   [[nodiscard]] Result<bool> verify_file(const RecordFile& file);
   [[nodiscard]] Result<> archive_file(const RecordFile& file, const RecordFiles& archived_files);
   void remove_retained_file(const RecordFile& file);
@@ -62,7 +76,7 @@ class RecordStore {
   const std::filesystem::path archive_directory_;
 
   std::mutex mutex_;  // Guards the members below, and the writes of the metrics.
-  std::map<std::filesystem::path, std::uint64_t> last_intact_indexes_;
+  std::map<std::filesystem::path, Damage> damages_;
   bool is_measured_ = false;
   Metric& size_;
   Metric& limit_;
