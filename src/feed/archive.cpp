@@ -36,24 +36,38 @@ Archive::Archive(Disk& disk, std::uint64_t genesis_id, std::uint64_t max_size, M
                                        "Failed reads and writes of the feed's archive")} {}
 
 void Archive::load_chunks(FeedPosition end) {
-  for (const std::string& name : disk_.list_files().value_or(std::vector<std::string>{})) {
-    const std::optional<FeedPosition> first = parse_segment_name(name);
-    if (!first) {
-      continue;
-    }
-    if (const Result<> result = load_segment(*first, end); !result) {
-      error_count_.add();
-      spdlog::warn("cannot load the feed's segment {}: {}", name, result.error().message);
-    }
-    if (!segments_.contains(*first)) {
-      operations_.push_back({.name = name});
-    }
+  const Result<> result = load_segments(end);
+  if (!result && !load_end_) {
+    spdlog::warn("repeating the load of the feed's archive: {}", result.error().message);
   }
+  error_count_.add(result ? 0 : 1);
+  load_end_ = result ? std::nullopt : std::optional{end};
   trim_segments();
 }
 
+/// Returns the last error. The file of an error stays.
+Result<> Archive::load_segments(FeedPosition end) {
+  const auto names = disk_.list_files();
+  KESTREL_RETURN_IF_ERROR(names);
+  Result<> last_result;
+  for (const std::string& name : *names) {
+    const std::optional<FeedPosition> first = parse_segment_name(name);
+    if (!first || segments_.contains(*first)) {
+      continue;
+    }
+    const bool is_retained = first->day_number + 1 >= day_number_;
+    if (Result<> result = is_retained ? load_segment(*first, end) : Result<>{}; !result) {
+      last_result = std::move(result);
+    } else if (!segments_.contains(*first)) {
+      operations_.push_back({.name = name});
+    }
+  }
+  return last_result;
+}
+
 Result<> Archive::load_segment(FeedPosition first, FeedPosition end) {
-  if (find_segment(first) != segments_.end()) {
+  const std::optional<FeedPosition> next_stored = find_first(first);
+  if (next_stored == first) {
     return {};  // It overlaps the previous one, whose removal a crash has interrupted.
   }
   const auto file = disk_.open_writable_file(format_segment_name(first));
@@ -67,7 +81,9 @@ Result<> Archive::load_segment(FeedPosition first, FeedPosition end) {
     KESTREL_RETURN_IF_ERROR((*file)->read(offset, std::as_writable_bytes(std::span{&header, 1})));
     const std::uint32_t size = sizeof(header) + header.payload_size;
     if (header.first != next || header.genesis_id != genesis_id_ || header.message_count == 0 ||
-        header.payload_size > Chunk::kMaxPayloadSize || offset + size > *file_size) {
+        header.payload_size > Chunk::kMaxPayloadSize || offset + size > *file_size ||
+        (next_stored && *next_stored < FeedPosition{next.day_number,
+                                                    next.message_number + header.message_count})) {
       break;
     }
     segment.entries.push_back({next.message_number, static_cast<std::uint32_t>(offset), size});
@@ -88,6 +104,9 @@ void Archive::add_chunk(const Chunk& chunk) {
   }
   const FeedPosition first = chunk.get_first();
   const auto bytes = std::make_shared<const ByteBuffer>(chunk.encode(genesis_id_));
+  if (find_first(first) == first) {
+    return rewrite_chunk(chunk, bytes);
+  }
   const auto is_continued = [&](const Segments::value_type& previous) {
     return FeedPosition{previous.first.day_number, previous.second.end_number} == first &&
            previous.second.get_size() < std::min(kMaxSegmentSize, max_size_ / kMinSegmentCount);
@@ -98,6 +117,9 @@ void Archive::add_chunk(const Chunk& chunk) {
     offset = (--segment)->second.get_size();
   } else {
     segment = segments_.emplace(first, Segment{}).first;
+    if (load_end_) {  // It replaces any file of that name that could not be loaded.
+      operations_.push_back({.name = format_segment_name(first)});
+    }
   }
   segment->second.entries.push_back(
       {first.message_number, offset, static_cast<std::uint32_t>(bytes->size()), bytes});
@@ -109,7 +131,27 @@ void Archive::add_chunk(const Chunk& chunk) {
   trim_segments();
 }
 
+/// Only a chunk with the same messages and size can take the place of an unreadable one.
+void Archive::rewrite_chunk(const Chunk& chunk, const SharedBytes& bytes) {
+  const auto unreadable = unreadable_chunks_.find(chunk.get_first());
+  if (unreadable == unreadable_chunks_.end() ||
+      unreadable->second != chunk.get_end().message_number) {
+    return;
+  }
+  auto& [segment_first, segment] = *std::prev(segments_.upper_bound(chunk.get_first()));
+  Entry& entry = *std::ranges::lower_bound(segment.entries, chunk.get_first().message_number, {},
+                                           &Entry::first_number);
+  if (entry.size == bytes->size()) {
+    entry.unwritten_bytes = bytes;
+    operations_.push_back(
+        {format_segment_name(segment_first), entry.offset, bytes, /*is_repair=*/true});
+    queued_size_ += bytes->size();
+    unreadable_chunks_.erase(unreadable);
+  }
+}
+
 void Archive::start_session(std::uint64_t day_number) {
+  day_number_ = day_number;
   while (!segments_.empty() && segments_.begin()->first.day_number + 1 < day_number) {
     remove_segment(segments_.begin());
   }
@@ -123,6 +165,10 @@ void Archive::set_max_size(std::uint64_t max_size) {
 void Archive::poll(MonotonicTime now) {
   if (job_ && disk_.is_complete(job_operation_)) {
     finish_job(now);
+  }
+  if (load_end_ && !has_work() && now >= load_retry_time_) {
+    load_retry_time_ = now + kRetryInterval;
+    load_chunks(*load_end_);
   }
   if (job_ || !has_work() || now < retry_time_.value_or(now)) {
     return;
@@ -138,10 +184,11 @@ void Archive::poll(MonotonicTime now) {
 
 Result<> Archive::run_job(Disk& disk, Job& job) {
   for (; !job.operations.empty(); job.operations.pop_front()) {
-    const auto& [name, offset, bytes] = job.operations.front();
+    const auto& [name, offset, bytes, is_repair] = job.operations.front();
     if (bytes) {
-      KESTREL_RETURN_IF_ERROR(disk.open_writable_file(name).and_then(
-          [&](const FilePointer& file) { return file->write(offset, *bytes); }));
+      const Result<> result = disk.open_writable_file(name).and_then(
+          [&](const FilePointer& file) { return file->write(offset, *bytes); });
+      KESTREL_RETURN_IF_ERROR(is_repair ? Result<>{} : result);
       job.unsynced_names.insert(name);
     } else {
       KESTREL_RETURN_IF_ERROR(disk.unlink_file(name));
@@ -195,23 +242,33 @@ ByteBuffer Archive::read_encoded(FeedPosition position) {
     return {};
   }
   const std::vector<Entry>& entries = segment->second.entries;
-  const Entry& entry = *std::prev(std::ranges::upper_bound(
-      entries, std::max(position, segment->first).message_number, {}, &Entry::first_number));
+  const auto next_entry = std::ranges::upper_bound(
+      entries, std::max(position, segment->first).message_number, {}, &Entry::first_number);
+  const Entry& entry = *std::prev(next_entry);
   if (const SharedBytes bytes = entry.unwritten_bytes.lock()) {
     return *bytes;
   }
   ByteBuffer bytes(entry.size);
-  // A failure leaves zeros, which fail the checksum.
-  std::ignore =
-      disk_.open_file(format_segment_name(segment->first)).and_then([&](const auto& file) {
-        return file->read(entry.offset, bytes);
-      });
+  const std::string name = format_segment_name(segment->first);
+  const FeedPosition first{position.day_number, entry.first_number};
+  const auto size = disk_.open_file(name).and_then(
+      [&](const FilePointer& file) { return file->read(entry.offset, bytes); });
+  if (!size && disk_.has_file(name) != false) {
+    error_count_.add();
+    const std::uint64_t end_number =
+        next_entry == entries.end() ? segment->second.end_number : next_entry->first_number;
+    if (unreadable_chunks_.emplace(first, end_number).second) {
+      spdlog::warn("cannot read feed message {}: {}", first.message_number, size.error().message);
+    }
+    return {};
+  }
+  unreadable_chunks_.erase(first);
   const auto header = Chunk::check_encoded(bytes, genesis_id_);
-  if (header && header->first == FeedPosition{position.day_number, entry.first_number}) {
+  if (header && header->first == first) {
     return bytes;
   }
   error_count_.add();
-  spdlog::warn("removing the feed's segment {}: {}", format_segment_name(segment->first),
+  spdlog::warn("removing the feed's segment {}: {}", name,
                header ? "a chunk has the wrong position" : header.error().message);
   remove_segment(segment);
   return {};
@@ -227,9 +284,21 @@ std::optional<Chunk> Archive::read_chunk(FeedPosition position) {
 
 std::optional<Archive::Range> Archive::find_hole(FeedPosition first,
                                                  std::uint64_t end_number) const {
+  auto unreadable = unreadable_chunks_.upper_bound(first);
+  if (unreadable != unreadable_chunks_.begin() &&
+      first <
+          FeedPosition{std::prev(unreadable)->first.day_number, std::prev(unreadable)->second}) {
+    --unreadable;
+  }
   auto segment = find_segment(first);
   for (; segment != segments_.end() && segment->first <= first; ++segment) {
-    first.message_number = segment->second.end_number;
+    const FeedPosition segment_end{first.day_number, segment->second.end_number};
+    if (unreadable != unreadable_chunks_.end() && unreadable->first < segment_end) {
+      const Range range{std::max(first, unreadable->first),
+                        std::min(end_number, unreadable->second)};
+      return range.first.message_number < end_number ? std::optional{range} : std::nullopt;
+    }
+    first = segment_end;
   }
   if (segment != segments_.end() && segment->first.day_number == first.day_number) {
     end_number = std::min(end_number, segment->first.message_number);
@@ -255,6 +324,9 @@ Archive::Segments::const_iterator Archive::find_segment(FeedPosition position) c
 void Archive::remove_segment(Segments::const_iterator segment) {
   operations_.push_back({.name = format_segment_name(segment->first)});
   size_ -= segment->second.get_size();
+  unreadable_chunks_.erase(
+      unreadable_chunks_.lower_bound(segment->first),
+      unreadable_chunks_.lower_bound({segment->first.day_number, segment->second.end_number}));
   segments_.erase(segment);
   size_metric_.set(size_);
 }

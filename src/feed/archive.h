@@ -15,7 +15,8 @@ namespace kestrel::feed {
 
 /// A replica's encoded chunks of the current and the previous session, in segment files. A segment
 /// holds consecutive chunks, and no two chunks overlap. A chunk that is lost leaves a hole, and
-/// never an error: the peers have it too. Writes run as disk tasks; reads block.
+/// never an error: the peers have it too. So does one that is unreadable, but it stays stored,
+/// because the peers' reads may fail at the same time. Writes run as disk tasks; reads block.
 class Archive {
  public:
   struct Range {
@@ -26,9 +27,9 @@ class Archive {
   Archive(Disk& disk, std::uint64_t genesis_id, std::uint64_t max_size, Metrics& metrics);
 
   /// Indexes the stored chunks that start before `end`, and removes the others, which may be torn
-  /// and which the log repeats. Call it first. Blocks.
+  /// and which the log repeats. Call it first. Blocks. After an I/O error, poll repeats it.
   void load_chunks(FeedPosition end);
-  /// `chunk` is not empty, and overlaps no stored one. It is dropped if too much is unwritten.
+  /// `chunk` is not empty, and is within a hole. It is dropped if too much is unwritten.
   void add_chunk(const Chunk& chunk);
   /// Removes the sessions before the one that precedes `day_number`.
   void start_session(std::uint64_t day_number);
@@ -79,7 +80,8 @@ class Archive {
   struct Operation {
     std::string name;
     std::uint64_t offset = 0;
-    SharedBytes bytes;  // Null removes the file.
+    SharedBytes bytes;       // Null removes the file.
+    bool is_repair = false;  // A write over a bad sector may fail for good, so it is not repeated.
   };
 
   struct Job {
@@ -90,7 +92,9 @@ class Archive {
   };
 
   [[nodiscard]] static Result<> run_job(Disk& disk, Job& job);
+  [[nodiscard]] Result<> load_segments(FeedPosition end);
   [[nodiscard]] Result<> load_segment(FeedPosition first, FeedPosition end);
+  void rewrite_chunk(const Chunk& chunk, const SharedBytes& bytes);
   /// Returns the segment that has `position`, or else the next one.
   [[nodiscard]] Segments::const_iterator find_segment(FeedPosition position) const;
   void finish_job(MonotonicTime now);
@@ -102,6 +106,11 @@ class Archive {
   std::uint64_t max_size_;
   Segments segments_;
   std::uint64_t size_ = 0;
+  /// The chunks whose last read has failed: their end numbers by their first positions.
+  std::map<FeedPosition, std::uint64_t> unreadable_chunks_;
+  std::optional<FeedPosition> load_end_;  // Set while load_chunks must be repeated.
+  MonotonicTime load_retry_time_;
+  std::uint64_t day_number_ = 0;  // Of the last start_session.
 
   std::deque<Operation> operations_;  // Not in a job yet.
   std::uint64_t queued_size_ = 0;     // Of their bytes.

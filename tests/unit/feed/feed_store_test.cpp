@@ -136,6 +136,59 @@ TEST(FeedStoreTest, CorruptSegmentIsNeverServedAndIsCopiedAgain) {
   EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 100)));
 }
 
+TEST(FeedStoreTest, UnreadableChunkIsAHoleOnlyUntilAReadSucceeds) {
+  TestReplica replica;
+  replica.add_until(40'000);
+  replica.sync();
+  replica.restart_at({1, 40'000});
+  replica.disk.set_read_failure(true);
+  EXPECT_THAT(replica.store->export_chunk({1, 1}), IsEmpty());
+  EXPECT_EQ(replica.store->find_hole({1, 1}), (FeedPosition{1, 1}));
+  repair_store(replica, {nullptr, nullptr});
+  replica.sync();
+  replica.disk.set_read_failure(false);
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 40'000)));
+  EXPECT_EQ(replica.store->find_first_complete_number(), 1);
+}
+
+TEST(FeedStoreTest, BadSectorIsRepairedFromAPeer) {
+  for (const std::size_t offset : {0, 2000}) {  // A header is read at the start.
+    TestReplica replica;
+    TestReplica peer;
+    for (TestReplica* const each : {&replica, &peer}) {
+      each->add_until(40'000);
+      each->sync();
+    }
+    replica.disk.add_bad_sector(replica.disk.list_files()->at(0), offset);
+    replica.restart_at({1, 40'000});
+    EXPECT_THAT(replica.store->export_chunk({1, 1}), IsEmpty());
+    repair_store(replica, {&peer, nullptr});
+    replica.sync();
+    replica.restart_at({1, 40'000});
+    EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 40'000))) << offset;
+  }
+}
+
+TEST(FeedStoreTest, NoFailedCallOfALoadOrReadLosesAMessage) {
+  for (std::size_t call_index = 0, call_count = 1; call_index < call_count; ++call_index) {
+    TestReplica replica{200'000};  // Each chunk has its own file.
+    for (const std::uint64_t end_number : {3000, 6000, 9000}) {
+      replica.add_until(end_number);
+      replica.sync();
+    }
+    const std::size_t first_call = replica.disk.get_call_count();
+    replica.disk.fail_calls(call_index);
+    replica.restart_at({1, 9000});
+    for (const std::uint64_t number : {1, 3000, 6000}) {
+      std::ignore = replica.store->export_chunk({1, number});
+    }
+    call_count = std::max(call_count, replica.disk.get_call_count() - first_call);
+    replica.disk.fail_calls(0, 0);
+    replica.poll();
+    ASSERT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 9000))) << call_index;
+  }
+}
+
 TEST(FeedStoreTest, UsesNoMessageOfAnotherCluster) {
   TestReplica replica;
   TestReplica peer;
