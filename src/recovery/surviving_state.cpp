@@ -8,6 +8,7 @@
 #include "replication/log_replay.h"
 #include "sequencer/replayed_sequencer.h"
 #include "storage/posix_disk.h"
+#include "storage/tolerant_reader.h"
 #include "stream/journal/trade_journal_reader.h"
 #include "wire/stream_messages.h"
 
@@ -18,10 +19,11 @@ namespace {
 struct Source {
   SourceSummary summary;
   std::unique_ptr<DiskReader> disk;
+  std::unique_ptr<TolerantReader> journal_files;  // Records the read errors that `trades` hides.
   std::optional<TradeJournalReader> trades;
   EventSpan unread_events;  // The rest of the record that `trades` read last.
 
-  /// Returns std::nullopt if the event is trimmed, corrupt or past the journal's end.
+  /// Returns std::nullopt if the event is trimmed, corrupt, unreadable or past the journal's end.
   std::optional<StreamEvent> read_event(Sequence sequence) {
     if (sequence < trades->get_first_sequence() || sequence > summary.journal_sequence) {
       return std::nullopt;
@@ -35,6 +37,12 @@ struct Source {
     return std::exchange(unread_events, unread_events.subspan(1)).front();
   }
 };
+
+tl::unexpected<Error> make_source_error(const std::filesystem::path& directory,
+                                        const Error& cause) {
+  return make_error("cannot use {}: {}; name the usable directories with --source",
+                    directory.string(), cause.message);
+}
 
 Result<> check_generation(DiskReader& disk, std::uint8_t generation) {
   const auto generations = list_journal_generations(disk);
@@ -51,10 +59,12 @@ Result<Source> open_source(const std::filesystem::path& directory, const Genesis
   KESTREL_RETURN_IF_ERROR(check_generation(**disk, genesis.generation));
   const auto log_position = read_log_position(**disk, genesis);
   KESTREL_RETURN_IF_ERROR(log_position);
-  auto trades = TradeJournalReader::open(**disk, genesis.generation);
+  auto journal_files = std::make_unique<TolerantReader>(**disk);
+  auto trades = TradeJournalReader::open(*journal_files, genesis.generation);
   KESTREL_RETURN_IF_ERROR(trades);
   Source source{{.directory = directory, .journal_sequence = trades->get_last_sequence()},
                 std::move(*disk),
+                std::move(journal_files),
                 std::move(*trades)};
   source.summary.log_position = *log_position;
   return source;
@@ -303,8 +313,7 @@ Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, cons
                                 ? migrate::OldReplica::open(directory, genesis).map(add_old_replica)
                                 : open_source(directory, genesis).map(add_source);
     if (!result) {
-      return make_error("cannot use {}: {}; name the usable directories with --source",
-                        directory.string(), result.error().message);
+      return make_source_error(directory, result.error());
     }
   }
   const auto copy = add_converted_source(config, genesis, old_replicas, options, sources);
@@ -313,6 +322,11 @@ Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, cons
   Metrics metrics;
   auto state = merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics},
                              sources, options);
+  for (const Source& source : sources) {
+    if (const auto& error = source.journal_files->get_error()) {
+      return make_source_error(source.summary.directory, *error);
+    }
+  }
   if (state) {
     state->converted_copy = *copy;
   }
