@@ -28,6 +28,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Rules that only an engine can apply](engine-rules.md)
 - [Long commands in slices, and the single request](engine-slices.md)
 - [Large books are restated and canceled in pages](paged-books.md)
+- [An account's scans of the book have a budget in log time](scan-budgets.md)
 - [Replicas keep their CPUs after a failover](replica-placement.md)
 - [Faults at peak load: every run](fault-table.md)
 - [The engine count is replicated state](engine-count.md)

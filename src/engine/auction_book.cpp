@@ -71,13 +71,13 @@ bool AuctionBook::is_counted(InstrumentId instrument_id) const {
   return cursors_.at(instrument_id) == Cursor{kNoOrder, kNoOrder};
 }
 
-CrossPlan AuctionBook::plan_cross(InstrumentId instrument_id, std::span<const BookLane> lanes,
-                                  const AuctionTerms& terms) const {
+CrossPlanner AuctionBook::make_planner(InstrumentId instrument_id, std::span<const BookLane> lanes,
+                                       const AuctionTerms& terms) const {
   boost::container::static_vector<const AuctionDepth*, kBookLanes.size()> depths;
   for (const BookLane lane : lanes) {
     depths.push_back(&books_.at(instrument_id)[to_underlying(lane)]);
   }
-  return kestrel::plan_cross({depths.data(), depths.size()}, terms);
+  return {{depths.data(), depths.size()}, terms};
 }
 
 OrderIndex AuctionBook::find_best_order(InstrumentId instrument_id, bool is_bid,

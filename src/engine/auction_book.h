@@ -52,8 +52,9 @@ class AuctionBook {
   [[nodiscard]] bool is_counted(InstrumentId instrument_id) const;
 
   /// If `lanes` has the displayed one, its orders are all counted.
-  [[nodiscard]] CrossPlan plan_cross(InstrumentId instrument_id, std::span<const BookLane> lanes,
-                                     const AuctionTerms& terms) const;
+  [[nodiscard]] CrossPlanner make_planner(InstrumentId instrument_id,
+                                          std::span<const BookLane> lanes,
+                                          const AuctionTerms& terms) const;
   /// Returns the order with the highest priority in an auction of `cross`, or kNoOrder.
   [[nodiscard]] OrderIndex find_best_order(InstrumentId instrument_id, bool is_bid,
                                            CrossType cross) const;

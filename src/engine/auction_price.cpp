@@ -2,52 +2,9 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <ranges>
-#include <vector>
 
 namespace kestrel {
 namespace {
-
-struct Level {
-  Price limit{};
-  Price reserve_price{};
-  std::int64_t quantity = 0;
-};
-
-/// Ascending by limit.
-using Levels = std::vector<Level>;
-
-/// Consecutive prices at which the same orders can execute. From one segment to the next,
-/// `buy_quantity` - `sell_quantity` strictly falls.
-struct Segment {
-  PriceRange prices;
-  std::int64_t buy_quantity = 0;
-  std::int64_t sell_quantity = 0;
-};
-
-/// Returns the levels of one side whose limit is in `limits`.
-Levels merge_levels(std::span<const AuctionDepth* const> depths, bool is_bid, PriceRange limits) {
-  Levels levels;
-  for (const AuctionDepth* const depth : depths) {
-    const auto& side = depth->sides[is_bid];
-    Levels lane_levels;
-    lane_levels.reserve(side.size());
-    for (auto entry = side.lower_bound({limits.lower, Price{}});
-         entry != side.end() && entry->first.first <= limits.upper; ++entry) {
-      const auto [limit, reserve_price] = entry->first;
-      lane_levels.push_back({limit, reserve_price, static_cast<std::int64_t>(entry->second)});
-    }
-    if (levels.empty()) {
-      levels = std::move(lane_levels);
-    } else if (!lane_levels.empty()) {
-      Levels merged_levels(levels.size() + lane_levels.size());
-      std::ranges::merge(levels, lane_levels, merged_levels.begin(), {}, &Level::limit,
-                         &Level::limit);
-      levels = std::move(merged_levels);
-    }
-  }
-  return levels;
-}
 
 /// Returns the lowest sell limit and the highest buy limit.
 PriceRange find_overlap(std::span<const AuctionDepth* const> depths) {
@@ -63,157 +20,195 @@ PriceRange find_overlap(std::span<const AuctionDepth* const> depths) {
   return overlap;
 }
 
-std::int64_t sum_quantities(const Levels& levels, const auto& is_selected) {
-  std::int64_t quantity = 0;
-  for (const Level& level : levels) {
-    quantity += is_selected(level) ? level.quantity : 0;
-  }
-  return quantity;
-}
-
-std::vector<Segment> list_segments(const Levels& sells, const Levels& buys, PriceRange prices,
-                                   std::uint32_t tick) {
-  std::vector<Segment> segments;
-  segments.reserve(sells.size() + buys.size() + 1);
-  Segment segment{.prices = prices,
-                  .buy_quantity = sum_quantities(buys, [](const Level&) { return true; })};
-  auto sell = sells.begin();
-  auto buy = buys.begin();
-  while (segment.prices.lower <= prices.upper) {
-    for (; sell != sells.end() && sell->limit <= segment.prices.lower; ++sell) {
-      segment.sell_quantity += sell->quantity;
-    }
-    for (; buy != buys.end() && buy->limit < segment.prices.lower; ++buy) {
-      segment.buy_quantity -= buy->quantity;
-    }
-    segment.prices.upper =
-        std::min({prices.upper,
-                  sell == sells.end() ? prices.upper : Price{to_underlying(sell->limit) - tick},
-                  buy == buys.end() ? prices.upper : buy->limit});
-    segments.push_back(segment);
-    segment.prices.lower = Price{to_underlying(segment.prices.upper) + tick};
-  }
-  return segments;
-}
-
-/// Finds the best price again after each cancellation of sells. The price never falls, which keeps
-/// the highest quantity within reach and makes all rounds together linear.
-class PriceSearch {
- public:
-  PriceSearch(const Levels& sells, const Levels& buys, PriceRange prices, const AuctionTerms& terms)
-      : segments_{list_segments(sells, buys, prices, to_underlying(terms.tick_size))},
-        market_buy_quantity_{sum_quantities(
-            buys, [](const Level& level) { return level.limit == kMarketBuyLimit; })},
-        market_sell_quantity_{sum_quantities(
-            sells, [](const Level& level) { return level.limit == kMarketSellLimit; })} {
-    const std::uint32_t tick = to_underlying(terms.tick_size);
-    reference_price_ = Price{(to_underlying(terms.reference_price) + (tick - 1) / 2) / tick * tick};
-  }
-
-  /// Sets `quantity` and `imbalance`, and `price` if the quantity is positive.
-  void select_price(CrossPlan& plan) {
-    while (index_ + 1 < segments_.size() && get_imbalance(index_ + 1) >= 0) {
-      ++index_;
-    }
-    const std::size_t next = std::min(index_ + 1, segments_.size() - 1);
-    const bool is_tie = next != index_ && get_score(next) == get_score(index_);
-    const PriceRange tied_prices{segments_[index_].prices.lower, segments_[next].prices.upper};
-    index_ = get_score(next) > get_score(index_) ? next : index_;
-    const Price price = is_tie ? find_nearest_price(tied_prices) : break_tie(segments_[index_]);
-    index_ = price > segments_[index_].prices.upper ? next : index_;
-    segments_[index_].prices.lower = price;
-    plan.quantity = get_score(index_).first;
-    plan.imbalance = get_imbalance(index_);
-    plan.price = plan.quantity > 0 ? price : plan.price;
-  }
-
-  /// `level` is below the last selected price.
-  void cancel_sells(const Level& level) { canceled_quantity_ += level.quantity; }
-
- private:
-  [[nodiscard]] std::int64_t get_sell_quantity(std::size_t index) const {
-    return segments_[index].sell_quantity - canceled_quantity_;
-  }
-  [[nodiscard]] std::int64_t get_imbalance(std::size_t index) const {
-    return segments_[index].buy_quantity - get_sell_quantity(index);
-  }
-  /// The executed quantity, and then the negated size of the imbalance.
-  [[nodiscard]] std::pair<std::int64_t, std::int64_t> get_score(std::size_t index) const {
-    return {std::min(segments_[index].buy_quantity, get_sell_quantity(index)),
-            -std::abs(get_imbalance(index))};
-  }
-  [[nodiscard]] Price find_nearest_price(PriceRange prices) const {
-    return std::clamp(reference_price_, prices.lower, prices.upper);
-  }
-
-  /// A surplus of market orders alone would drive the price to the edge of the band.
-  [[nodiscard]] Price break_tie(const Segment& segment) const {
-    const std::int64_t imbalance = get_imbalance(index_);
-    if (imbalance > 0 && segment.buy_quantity > market_buy_quantity_) {
-      return segment.prices.upper;
-    }
-    if (imbalance < 0 && get_sell_quantity(index_) > market_sell_quantity_) {
-      return segment.prices.lower;
-    }
-    return find_nearest_price(segment.prices);
-  }
-
-  std::vector<Segment> segments_;
-  std::int64_t market_buy_quantity_;
-  std::int64_t market_sell_quantity_;
-  Price reference_price_{};  // Rounded to the nearest tick, and then down.
-  std::size_t index_ = 0;    // Of the segment with the lowest remaining price.
-  std::int64_t canceled_quantity_ = 0;
-};
-
-/// `levels` are in the order of their priority.
-CrossPlan::Margin find_margin(auto&& levels, std::int64_t quantity) {
-  CrossPlan::Margin margin;
-  for (const Level& level : levels) {
-    if (quantity <= 0 && level.limit != margin.limit) {
-      break;
-    }
-    margin.limit = level.limit;
-    quantity -= level.quantity;
-  }
-  margin.surplus_quantity = -quantity;
-  return margin;
-}
-
 }  // namespace
 
-CrossPlan plan_cross(std::span<const AuctionDepth* const> depths, const AuctionTerms& terms) {
+// The vectors are reserved, because their growth would copy them in one step.
+CrossPlanner::CrossPlanner(std::span<const AuctionDepth* const> depths, const AuctionTerms& terms)
+    : tick_{to_underlying(terms.tick_size)},
+      reference_price_{(to_underlying(terms.reference_price) + (tick_ - 1) / 2) / tick_ * tick_} {
   const PriceRange overlap = find_overlap(depths);
   const PriceRange band = terms.band.round_inward(terms.tick_size);
-  const PriceRange prices{std::max(overlap.lower, band.lower), std::min(overlap.upper, band.upper)};
-  CrossPlan plan;
-  if (prices.lower > prices.upper) {
-    return plan;
+  segment_.prices =
+      prices_ = {std::max(overlap.lower, band.lower), std::min(overlap.upper, band.upper)};
+  if (prices_.lower > prices_.upper) {
+    stage_ = Stage::kComplete;
+    return;
   }
-  Levels sells = merge_levels(depths, false, overlap);
-  const Levels buys = merge_levels(depths, true, overlap);
-  plan.visited_level_count = static_cast<std::uint32_t>(sells.size() + buys.size());
-
-  Levels exposed_sells;  // P1: each executes only at or below its reserve price.
-  std::ranges::copy_if(sells, std::back_inserter(exposed_sells),
-                       [&](const Level& level) { return level.reserve_price < prices.upper; });
-  std::ranges::sort(exposed_sells, std::greater{}, &Level::reserve_price);
-  const auto is_uncovered = [&](const Level& level) { return level.reserve_price < plan.price; };
-  PriceSearch search{sells, buys, prices, terms};
-  search.select_price(plan);
-  while (!exposed_sells.empty() && is_uncovered(exposed_sells.back())) {
-    for (; !exposed_sells.empty() && is_uncovered(exposed_sells.back()); exposed_sells.pop_back()) {
-      search.cancel_sells(exposed_sells.back());
+  for (const bool is_bid : {false, true}) {
+    std::size_t level_count = 0;
+    for (const AuctionDepth* const depth : depths) {
+      const auto& side = depth->sides[is_bid];
+      const auto begin = side.lower_bound({overlap.lower, Price{}});
+      if (const auto end = side.upper_bound({overlap.upper, Price{UINT32_MAX}}); begin != end) {
+        sides_[is_bid].unmerged_ranges.emplace_back(begin, end);
+        level_count += side.size();
+      }
     }
-    search.select_price(plan);
+    sides_[is_bid].levels.reserve(level_count);
   }
-  if (plan.quantity > 0) {
-    std::erase_if(sells, is_uncovered);
-    const auto quantity = static_cast<std::int64_t>(plan.quantity);
-    plan.margins = {find_margin(sells, quantity),
-                    find_margin(buys | std::views::reverse, quantity)};
+  exposed_sells_.reserve(sides_[0].levels.capacity());
+  segments_.reserve(sides_[0].levels.capacity() + sides_[1].levels.capacity() + 1);
+}
+
+bool CrossPlanner::advance_plan(int level_count) {
+  for (; level_count > 0 && stage_ != Stage::kComplete; --level_count) {
+    stage_ = visit_level();
   }
-  return plan;
+  return stage_ == Stage::kComplete;
+}
+
+CrossPlanner::Stage CrossPlanner::visit_level() {
+  using enum Stage;
+  switch (stage_) {
+    case kMerge:
+      return merge_level(false) || merge_level(true) ? kMerge : kSegments;
+    case kSegments:
+      return extend_segments() ? kSegments : kSearch;
+    case kSearch:
+      if (index_ + 1 < segments_.size() && get_imbalance(index_ + 1) >= 0) {
+        ++index_;
+        return kSearch;
+      }
+      select_price();
+      return has_uncovered_sells() ? kCancel : kMargins;
+    case kCancel:
+      return cancel_sells() ? kCancel : kSearch;
+    case kMargins:
+      return plan_.quantity > 0 && (extend_margin(false) || extend_margin(true)) ? kMargins
+                                                                                 : kComplete;
+    case kComplete:
+      break;
+  }
+  return kComplete;
+}
+
+bool CrossPlanner::merge_level(bool is_bid) {
+  SideLevels& side = sides_[is_bid];
+  const auto range = std::ranges::min_element(
+      side.unmerged_ranges, {}, [](const auto& entries) { return entries.first->first.first; });
+  if (range == side.unmerged_ranges.end()) {
+    return false;
+  }
+  const auto& [key, quantity] = *range->first;
+  const Level level{key.first, key.second, static_cast<std::int64_t>(quantity)};
+  if (++range->first == range->second) {
+    side.unmerged_ranges.erase(range);
+  }
+  side.levels.push_back(level);
+  ++plan_.visited_level_count;
+  if (level.limit == (is_bid ? kMarketBuyLimit : kMarketSellLimit)) {
+    side.market_quantity += level.quantity;
+  }
+  if (is_bid) {
+    segment_.buy_quantity += level.quantity;
+  } else if (level.reserve_price < prices_.upper) {
+    exposed_sells_.push_back(level);
+    std::ranges::push_heap(exposed_sells_, std::greater{}, &Level::reserve_price);
+  }
+  return true;
+}
+
+bool CrossPlanner::extend_segments() {
+  if (segment_.prices.lower > prices_.upper) {
+    return false;
+  }
+  const auto find_next_level = [](const SideLevels& side) {
+    return side.segment_count < side.levels.size() ? &side.levels[side.segment_count] : nullptr;
+  };
+  const Level* const sell = find_next_level(sides_[0]);
+  const Level* const buy = find_next_level(sides_[1]);
+  if (sell != nullptr && sell->limit <= segment_.prices.lower) {
+    segment_.sell_quantity += sell->quantity;
+    ++sides_[0].segment_count;
+  } else if (buy != nullptr && buy->limit < segment_.prices.lower) {
+    segment_.buy_quantity -= buy->quantity;
+    ++sides_[1].segment_count;
+  } else {
+    segment_.prices.upper = std::min(
+        {prices_.upper, sell == nullptr ? prices_.upper : Price{to_underlying(sell->limit) - tick_},
+         buy == nullptr ? prices_.upper : buy->limit});
+    segments_.push_back(segment_);
+    segment_.prices.lower = Price{to_underlying(segment_.prices.upper) + tick_};
+  }
+  return true;
+}
+
+// Each canceled level is below the last selected price.
+bool CrossPlanner::cancel_sells() {
+  if (!has_uncovered_sells()) {
+    return false;
+  }
+  canceled_quantity_ += exposed_sells_.front().quantity;
+  std::ranges::pop_heap(exposed_sells_, std::greater{}, &Level::reserve_price);
+  exposed_sells_.pop_back();
+  return true;
+}
+
+bool CrossPlanner::extend_margin(bool is_bid) {
+  SideLevels& side = sides_[is_bid];
+  if (side.margin_count == side.levels.size()) {
+    return false;
+  }
+  const Level& level =
+      side.levels[is_bid ? side.levels.size() - 1 - side.margin_count : side.margin_count];
+  CrossPlan::Margin& margin = plan_.margins[is_bid];
+  const auto quantity = static_cast<std::int64_t>(plan_.quantity);
+  if (side.margin_quantity >= quantity && level.limit != margin.limit) {
+    return false;
+  }
+  ++side.margin_count;
+  if (is_bid || level.reserve_price >= plan_.price) {
+    side.margin_quantity += level.quantity;
+    margin.limit = level.limit;
+    margin.surplus_quantity = side.margin_quantity - quantity;
+  }
+  return true;
+}
+
+void CrossPlanner::select_price() {
+  const std::size_t next = std::min(index_ + 1, segments_.size() - 1);
+  const bool is_tie = next != index_ && get_score(next) == get_score(index_);
+  const PriceRange tied_prices{segments_[index_].prices.lower, segments_[next].prices.upper};
+  index_ = get_score(next) > get_score(index_) ? next : index_;
+  const Price price = is_tie ? find_nearest_price(tied_prices) : break_tie(segments_[index_]);
+  index_ = price > segments_[index_].prices.upper ? next : index_;
+  segments_[index_].prices.lower = price;
+  plan_.quantity = get_score(index_).first;
+  plan_.imbalance = get_imbalance(index_);
+  plan_.price = plan_.quantity > 0 ? price : plan_.price;
+}
+
+bool CrossPlanner::has_uncovered_sells() const {
+  return !exposed_sells_.empty() && exposed_sells_.front().reserve_price < plan_.price;
+}
+
+std::int64_t CrossPlanner::get_sell_quantity(std::size_t index) const {
+  return segments_[index].sell_quantity - canceled_quantity_;
+}
+
+std::int64_t CrossPlanner::get_imbalance(std::size_t index) const {
+  return segments_[index].buy_quantity - get_sell_quantity(index);
+}
+
+std::pair<std::int64_t, std::int64_t> CrossPlanner::get_score(std::size_t index) const {
+  return {std::min(segments_[index].buy_quantity, get_sell_quantity(index)),
+          -std::abs(get_imbalance(index))};
+}
+
+Price CrossPlanner::find_nearest_price(PriceRange prices) const {
+  return std::clamp(reference_price_, prices.lower, prices.upper);
+}
+
+// A surplus of market orders alone would drive the price to the edge of the band.
+Price CrossPlanner::break_tie(const Segment& segment) const {
+  const std::int64_t imbalance = get_imbalance(index_);
+  if (imbalance > 0 && segment.buy_quantity > sides_[1].market_quantity) {
+    return segment.prices.upper;
+  }
+  if (imbalance < 0 && get_sell_quantity(index_) > sides_[0].market_quantity) {
+    return segment.prices.lower;
+  }
+  return find_nearest_price(segment.prices);
 }
 
 }  // namespace kestrel

@@ -12,12 +12,9 @@ namespace {
 
 constexpr int kLevelsPerUnit = 8;
 constexpr int kUnitsPerStep = 4;
+constexpr int kLevelsPerStep = 64;
 constexpr Duration kImbalanceInterval = 1s;
 constexpr Duration kCongestionRetryInterval = 10ms;
-
-int count_units(const CrossPlan& plan) {
-  return 1 + static_cast<int>(plan.visited_level_count / kLevelsPerUnit);
-}
 
 char get_imbalance_direction(const CrossPlan& plan) {
   if (plan.quantity == 0) {
@@ -41,15 +38,13 @@ Duration compute_call_extension(Duration duration, LogTime log_time) {
 }
 
 Auctioneer::Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
-                       AuctionBook& book, CrossExecutor& crosses, BookJobs& jobs, Matcher& matcher,
-                       FeedWriter& feed, ChannelTable& channels, StepQueue& steps,
-                       const EntryTime& time)
+                       AuctionBook& book, CrossExecutor& crosses, BookJobs& jobs, FeedWriter& feed,
+                       ChannelTable& channels, StepQueue& steps, const EntryTime& time)
     : market_{market},
       statuses_{statuses},
       book_{book},
       crosses_{crosses},
       jobs_{jobs},
-      matcher_{matcher},
       feed_{feed},
       channels_{channels},
       steps_{steps},
@@ -173,8 +168,12 @@ void Auctioneer::finish_jobs_before_cross() {
 
 void Auctioneer::run_due_work() {
   finish_jobs_before_cross();
-  steps_.add_step([this, unit_count = units_per_entry_]() mutable {
-    for (const int end = std::max(unit_count - kUnitsPerStep, 0); unit_count > end;) {
+  steps_.add_action([this] { unit_count_ = 0; });
+  steps_.add_step([this] {
+    for (const std::int64_t end = unit_count_ + kUnitsPerStep; unit_count_ < units_per_entry_;) {
+      if (unit_count_ >= end) {
+        return false;
+      }
       if (schedule_.empty() || schedule_.begin()->first > time_.wall) {
         update_timer();
         return true;
@@ -183,10 +182,10 @@ void Auctioneer::run_due_work() {
         channels_.set_timer(timer_time_ = time_.wall + kCongestionRetryInterval);
         return true;
       }
-      unit_count -= advance_call(schedule_.begin()->second);
-    }
-    if (unit_count > 0) {
-      return false;
+      advance_call(schedule_.begin()->second);
+      if (steps_.has_added_steps()) {
+        return false;
+      }
     }
     if (!schedule_.empty() && schedule_.begin()->first < time_.wall) {
       set_due_time(schedule_.begin()->second, time_.wall);  // The instruments take turns.
@@ -275,47 +274,58 @@ void Auctioneer::update_halted_cross(InstrumentId instrument_id) {
   }
 }
 
-int Auctioneer::advance_call(InstrumentId instrument_id) {
+void Auctioneer::advance_call(InstrumentId instrument_id) {
+  const Call& call = calls_.at(instrument_id);
   if (crosses_.has_cross(instrument_id)) {
     if (!crosses_.advance_cross(instrument_id)) {
       complete_cross(instrument_id);
     }
-    return 1;
+  } else if (!book_.count_next_order(instrument_id)) {
+    if (is_crossing(instrument_id)) {
+      return start_cross(instrument_id);
+    }
+    if (call.end_time <= time_.wall) {
+      end_call(instrument_id);
+    } else if (call.imbalance_time <= time_.wall) {
+      return publish_imbalance(instrument_id);
+    } else {
+      schedule_call(instrument_id);
+    }
   }
-  if (book_.count_next_order(instrument_id)) {
-    return 1;
-  }
-  if (is_crossing(instrument_id)) {
-    return start_cross(instrument_id);
-  }
-  Call& call = calls_.at(instrument_id);
-  if (call.end_time <= time_.wall) {
-    end_call(instrument_id);
-    return 1;
-  }
-  int unit_count = 1;
-  if (call.imbalance_time <= time_.wall) {
-    call.imbalance_time = time_.wall + kImbalanceInterval;
-    unit_count = publish_imbalance(instrument_id);
-  }
-  schedule_call(instrument_id);
-  return unit_count;
+  ++unit_count_;
 }
 
-CrossPlan Auctioneer::plan_cross(InstrumentId instrument_id,
-                                 std::span<const BookLane> lanes) const {
+void Auctioneer::plan_cross(InstrumentId instrument_id, std::span<const BookLane> lanes,
+                            std::function<void(const CrossPlan&)> on_plan) {
   const InstrumentRules& rules = market_.get_rules(instrument_id);
-  return book_.plan_cross(
-      instrument_id, lanes,
-      {rules.get_band(), rules.tick_size, statuses_.get_reference_price(instrument_id)});
+  const AuctionTerms terms{rules.get_band(), rules.tick_size,
+                           statuses_.get_reference_price(instrument_id)};
+  steps_.add_step([this, planner = book_.make_planner(instrument_id, lanes, terms),
+                   on_plan = std::move(on_plan)]() mutable {
+    if (!planner.advance_plan(kLevelsPerStep)) {
+      return false;
+    }
+    unit_count_ += 1 + planner.get_plan().visited_level_count / kLevelsPerUnit;
+    on_plan(planner.get_plan());
+    return true;
+  });
 }
 
-int Auctioneer::publish_imbalance(InstrumentId instrument_id) {
+void Auctioneer::publish_imbalance(InstrumentId instrument_id) {
+  calls_.at(instrument_id).imbalance_time = time_.wall + kImbalanceInterval;
+  schedule_call(instrument_id);
+  const std::span lanes = list_lanes(statuses_.get_status(instrument_id).cross);
+  plan_cross(instrument_id, lanes, [=, this](const CrossPlan& near_plan) {
+    plan_cross(instrument_id, lanes.subspan(to_underlying(BookLane::kAuctionOnly)),
+               [=, this](const CrossPlan& far_plan) {
+                 write_imbalance(instrument_id, near_plan, far_plan);
+               });
+  });
+}
+
+void Auctioneer::write_imbalance(InstrumentId instrument_id, const CrossPlan& near_plan,
+                                 const CrossPlan& far_plan) {
   const CrossType cross = statuses_.get_status(instrument_id).cross;
-  const std::span lanes = list_lanes(cross);
-  const CrossPlan near_plan = plan_cross(instrument_id, lanes);
-  const CrossPlan far_plan =
-      plan_cross(instrument_id, lanes.subspan(to_underlying(BookLane::kAuctionOnly)));
   feed_.write_message(
       instrument_id,
       itch::Imbalance{
@@ -328,35 +338,34 @@ int Auctioneer::publish_imbalance(InstrumentId instrument_id) {
           .near_price = get_indicative_price(near_plan),
           .reference_price = to_underlying(statuses_.get_reference_price(instrument_id)),
           .cross_type = ouch::get_cross_code(cross)});
-  return count_units(near_plan) + count_units(far_plan);
 }
 
-int Auctioneer::start_cross(InstrumentId instrument_id) {
+void Auctioneer::start_cross(InstrumentId instrument_id) {
   KESTREL_ASSERT(jobs_.is_empty() || rule_version_ < RuleVersion::kRelease041,
                  "the cross of instrument {} precedes a job", instrument_id);
   const CrossType cross = statuses_.get_status(instrument_id).cross;
-  const CrossPlan plan = plan_cross(instrument_id, list_lanes(cross));
-  Call& call = calls_.at(instrument_id);
-  call.quantity = plan.quantity;
-  call.price = plan.quantity > 0 ? plan.price : statuses_.get_reference_price(instrument_id);
-  book_.end_count(instrument_id);
-  crosses_.start_cross(instrument_id, cross, plan);
-  return count_units(plan);
+  plan_cross(instrument_id, list_lanes(cross), [=, this](const CrossPlan& plan) {
+    Call& call = calls_.at(instrument_id);
+    call.quantity = plan.quantity;
+    call.price = plan.quantity > 0 ? plan.price : statuses_.get_reference_price(instrument_id);
+    book_.end_count(instrument_id);
+    crosses_.start_cross(instrument_id, cross, plan);
+  });
 }
 
 void Auctioneer::complete_cross(InstrumentId instrument_id) {
   const Call call = calls_.extract(instrument_id).mapped();
   schedule_.erase({call.due_time, instrument_id});
   book_.end_count(instrument_id);
+  const MatchNumber last_match_number = crosses_.end_cross(instrument_id);
   InstrumentStatus status = statuses_.get_status(instrument_id);
   feed_.write_message(
       instrument_id,
-      itch::CrossTrade{
-          .quantity = call.quantity,
-          .symbol = feed_.get_symbol(instrument_id),
-          .price = to_underlying(call.price),
-          .match_number = call.quantity > 0 ? to_underlying(matcher_.get_last_match_number()) : 0,
-          .cross_type = ouch::get_cross_code(status.cross)});
+      itch::CrossTrade{.quantity = call.quantity,
+                       .symbol = feed_.get_symbol(instrument_id),
+                       .price = to_underlying(call.price),
+                       .match_number = call.quantity > 0 ? to_underlying(last_match_number) : 0,
+                       .cross_type = ouch::get_cross_code(status.cross)});
   status.phase = TradingPhase::kContinuous;
   if (std::exchange(status.cross, CrossType::kNone) == CrossType::kClosing) {
     status.phase = TradingPhase::kClosed;

@@ -26,8 +26,8 @@ class Auctioneer {
   static constexpr int kUnitsPerEntry = 512;
 
   Auctioneer(const NodeContext& context, const MarketTable& market, StatusTable& statuses,
-             AuctionBook& book, CrossExecutor& crosses, BookJobs& jobs, Matcher& matcher,
-             FeedWriter& feed, ChannelTable& channels, StepQueue& steps, const EntryTime& time);
+             AuctionBook& book, CrossExecutor& crosses, BookJobs& jobs, FeedWriter& feed,
+             ChannelTable& channels, StepQueue& steps, const EntryTime& time);
 
   void set_rule_version(RuleVersion version) { rule_version_ = version; }
   /// For tests. Every replica of the log needs the same value.
@@ -85,12 +85,15 @@ class Auctioneer {
   void update_timer();
   void update_halted_cross(InstrumentId instrument_id);
   void finish_jobs_before_cross();
-  /// Does the instrument's next work. Returns its number of units.
-  int advance_call(InstrumentId instrument_id);
-  [[nodiscard]] CrossPlan plan_cross(InstrumentId instrument_id,
-                                     std::span<const BookLane> lanes) const;
-  int publish_imbalance(InstrumentId instrument_id);
-  int start_cross(InstrumentId instrument_id);
+  /// Does the instrument's next work, or adds steps for it, and counts its units.
+  void advance_call(InstrumentId instrument_id);
+  /// Adds a step that ends with `on_plan`.
+  void plan_cross(InstrumentId instrument_id, std::span<const BookLane> lanes,
+                  std::function<void(const CrossPlan&)> on_plan);
+  void publish_imbalance(InstrumentId instrument_id);
+  void write_imbalance(InstrumentId instrument_id, const CrossPlan& near_plan,
+                       const CrossPlan& far_plan);
+  void start_cross(InstrumentId instrument_id);
   void complete_cross(InstrumentId instrument_id);
 
   const MarketTable& market_;
@@ -98,7 +101,6 @@ class Auctioneer {
   AuctionBook& book_;
   CrossExecutor& crosses_;
   BookJobs& jobs_;
-  Matcher& matcher_;
   FeedWriter& feed_;
   ChannelTable& channels_;
   StepQueue& steps_;
@@ -107,6 +109,7 @@ class Auctioneer {
   Metric& volatility_call_count_;
   RuleVersion rule_version_ = kCurrentRuleVersion;
   int units_per_entry_ = kUnitsPerEntry;
+  std::int64_t unit_count_ = 0;  // Since the start of the newest run_due_work.
 
   std::map<InstrumentId, Call> calls_;
   WallTime timer_time_ = WallTime::max();

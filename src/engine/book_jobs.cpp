@@ -8,6 +8,7 @@ namespace {
 
 /// A job advances by one order in this time even if its gateway confirms nothing.
 constexpr Duration kMaxTimePerOrder = 10us;
+constexpr std::int64_t kUrgentPageFactor = 16;
 
 }  // namespace
 
@@ -165,6 +166,7 @@ void BookJobs::settle_makers(const Order& taker, ExecutionPolicy policy,
         next_index, orders_.get_levels().find_next_order(orders_.get_node(next_index)));
     settle_order(index);
     const Order& settled = orders_.read_order(index);  // A free slot has no open quantity.
+    maker_count_ += settled.open_quantity > 0 ? 1 : 0;
     if (settled.account_index != taker.account_index ||
         prevention != SelfTradePrevention::kCancelOldest) {
       missing_quantity -= settled.open_quantity;
@@ -174,7 +176,7 @@ void BookJobs::settle_makers(const Order& taker, ExecutionPolicy policy,
 }
 
 // The gateway reads other accounts' responses after the page, so little may be unconfirmed there.
-void BookJobs::run_page(LogTime time) {
+void BookJobs::run_page(LogTime time, bool is_urgent) {
   if (queues_.empty()) {
     return;
   }
@@ -188,11 +190,14 @@ void BookJobs::run_page(LogTime time) {
           : channels_.get_channel(make_gateway_node(owner)).state.outbound.get_count());
   const std::int64_t free_count = std::int64_t{page_size_} * 3 / 2 - unconfirmed_count;
   const std::int64_t due_count = (time - std::exchange(page_time_, time)) / kMaxTimePerOrder;
-  steps_.add_step(
-      [this, account_index = page_account_index_,
-       count = std::clamp<std::int64_t>(std::max(free_count, due_count), 1, page_size_)]() mutable {
-        return !advance_jobs(account_index) || --count == 0;
-      });
+  std::int64_t count = std::clamp<std::int64_t>(std::max(free_count, due_count), 1, page_size_);
+  if (is_urgent &&
+      std::ranges::any_of(queues_.at(page_account_index_).jobs, &Job::is_desk_cancel)) {
+    count = kUrgentPageFactor * page_size_;
+  }
+  steps_.add_step([this, account_index = page_account_index_, count]() mutable {
+    return !advance_jobs(account_index) || --count == 0;
+  });
 }
 
 void BookJobs::finish_jobs(AccountIndex account_index) {

@@ -64,9 +64,9 @@ class BookJobs {
   /// Drops the output that the gateway's ended session awaited.
   void on_channel_closed(GatewayId gateway_id);
 
-  /// Settles the orders that `request` names or can meet. It adds a step only if it outlasts the
-  /// slice.
-  void settle_request(AccountIndex account_index, const auto& request) {
+  /// Settles the orders that `request` names and, if it `meets_makers`, those that it can meet. It
+  /// adds a step only if it outlasts the slice.
+  void settle_request(AccountIndex account_index, const auto& request, bool meets_makers) {
     const OrderIdIndex& ids = orders_.get_ids();
     settle_order(ids.find_order(account_index, request.order_id));
     if constexpr (requires { request.price; }) {
@@ -85,12 +85,18 @@ class BookJobs {
         taker.instrument_id = request.instrument_id;
         taker.side = unpack_side(request.side);
       }
-      settle_makers(taker, request.policy, request.self_trade_prevention);
+      if (meets_makers) {
+        settle_makers(taker, request.policy, request.self_trade_prevention);
+      }
     }
   }
+  /// Returns how many makers the newest settle_request has visited and left in the book.
+  [[nodiscard]] std::uint64_t take_maker_count() { return std::exchange(maker_count_, 0); }
 
   // These three only add steps.
-  void run_page(LogTime time);
+
+  /// If `is_urgent`, a desk cancel gets a larger page, which does not wait for its gateway.
+  void run_page(LogTime time, bool is_urgent);
   void finish_jobs(AccountIndex account_index);
   void finish_all_jobs();
 
@@ -152,6 +158,7 @@ class BookJobs {
   Metric& early_count_;
   bool is_enabled_ = true;
   std::uint32_t page_size_ = kPageSize;
+  std::uint64_t maker_count_ = 0;  // 0 between requests.
 
   std::map<AccountIndex, Queue> queues_;
   std::uint32_t desk_cancel_count_ = 0;

@@ -47,7 +47,7 @@ PriceLevels::Key ConditionalMatcher::compute_collar(const Taker& taker) const {
 void ConditionalMatcher::match_minimum(const Taker& taker, PriceRange band,
                                        Quantity minimum_quantity) {
   steps_.run_step([this, taker, band, missing_quantity = minimum_quantity,
-                   index = find_best_maker(taker)]() mutable {
+                   index = find_best_maker(taker), maker_count = std::uint64_t{0}]() mutable {
     const Order& maker = orders_.read_order(index);
     const SelfTradePrevention prevention = maker.account_index == taker.order.account_index
                                                ? taker.self_trade_prevention
@@ -56,6 +56,7 @@ void ConditionalMatcher::match_minimum(const Taker& taker, PriceRange band,
     if (index == kNoOrder || !can_reach_maker(taker, maker) || !band.contains(maker.price) ||
         prevention == SelfTradePrevention::kCancelNewest ||
         (!is_skipped && maker.price > taker.reserve_price)) {
+      scan_budgets_.add_scan(taker.order.account_index, maker_count);
       matcher_.finish_order(taker, CancelReason::kImmediateOrCancel);
       return true;
     }
@@ -64,6 +65,7 @@ void ConditionalMatcher::match_minimum(const Taker& taker, PriceRange band,
       sweep_book(taker, band);
       return true;
     }
+    ++maker_count;
     index = orders_.get_levels().find_next_order(orders_.get_node(index));
     return false;
   });

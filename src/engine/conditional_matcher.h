@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/auctioneer.h"
+#include "engine/scan_budgets.h"
 
 namespace kestrel {
 
@@ -10,12 +11,14 @@ namespace kestrel {
 class ConditionalMatcher {
  public:
   ConditionalMatcher(const OrderStore& orders, const MarketTable& market, StatusTable& statuses,
-                     Auctioneer& auctioneer, Matcher& matcher, StepQueue& steps)
+                     Auctioneer& auctioneer, Matcher& matcher, ScanBudgets& scan_budgets,
+                     StepQueue& steps)
       : orders_{orders},
         market_{market},
         statuses_{statuses},
         auctioneer_{auctioneer},
         matcher_{matcher},
+        scan_budgets_{scan_budgets},
         steps_{steps} {}
 
   /// As Matcher::match_order. `minimum_quantity` is 0 for none.
@@ -39,6 +42,7 @@ class ConditionalMatcher {
   StatusTable& statuses_;
   Auctioneer& auctioneer_;
   Matcher& matcher_;
+  ScanBudgets& scan_budgets_;
   StepQueue& steps_;
 };
 

@@ -16,11 +16,15 @@ bool CrossExecutor::advance_cross(InstrumentId instrument_id) {
                  book_.find_best_order(instrument_id, true, cross.type), kMaxQuantity);
     return true;
   }
-  if (remove_remainder(instrument_id, cross)) {
-    return true;
-  }
-  crosses_.erase(instrument_id);
-  return false;
+  return remove_remainder(instrument_id, cross);
+}
+
+MatchNumber CrossExecutor::end_cross(InstrumentId instrument_id) {
+  const Cross cross = crosses_.extract(instrument_id).mapped();
+  const std::uint64_t newest_number = to_underlying(matcher_.get_last_match_number());
+  const std::uint32_t later_count =
+      static_cast<std::uint32_t>(newest_number) - cross.last_match_number;
+  return MatchNumber{newest_number - (cross.has_last_match ? later_count : 0)};
 }
 
 void CrossExecutor::settle_order(OrderIndex index) {
@@ -42,6 +46,9 @@ void CrossExecutor::settle_order(OrderIndex index) {
 // slot is reused within a command.
 void CrossExecutor::settle_account(AccountIndex account_index,
                                    std::function<bool(const Order&)> is_selected) {
+  if (rule_version_ >= RuleVersion::kRelease041) {
+    return;
+  }
   steps_.add_step([this, is_selected = std::move(is_selected),
                    index = orders_.get_account_orders(account_index).list.get_last(),
                    unsettled_indexes = std::vector<OrderIndex>{}]() mutable {
@@ -114,6 +121,10 @@ void CrossExecutor::match_orders(Cross& cross, OrderIndex sell_index, OrderIndex
   cross.plan.quantity -= quantity;
   matcher_.execute_cross(sell_index, buy_index,
                          {quantity, cross.plan.price, cross.type, time_.wall});
+  if (rule_version_ >= RuleVersion::kRelease041) {
+    cross.has_last_match = true;
+    cross.last_match_number = static_cast<std::uint32_t>(matcher_.get_last_match_number());
+  }
 }
 
 // The uncovered sells go first, so that the displayed book never crosses.

@@ -18,20 +18,26 @@ class CrossExecutor {
                 const EntryTime& time)
       : orders_{orders}, book_{book}, matcher_{matcher}, steps_{steps}, time_{time} {}
 
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
+
   void start_cross(InstrumentId instrument_id, CrossType type, const CrossPlan& plan);
   [[nodiscard]] bool has_cross(InstrumentId instrument_id) const {
     return crosses_.contains(instrument_id);
   }
-  /// Makes one match, or else cancels or displays one remainder. Returns false, and ends the cross,
-  /// if no work is left.
+  /// Makes one match, or else cancels or displays one remainder. Returns false if no work is left.
   bool advance_cross(InstrumentId instrument_id);
+  /// Returns the number of the cross's last match. Without one, and under kRelease040, it returns
+  /// the engine's.
+  MatchNumber end_cross(InstrumentId instrument_id);
 
   /// Returns whether the resting order must be settled before it is reduced.
   [[nodiscard]] bool is_unsettled(OrderIndex index) const {
     return !crosses_.empty() && get_due_quantity(index) > 0;
   }
-  /// These two only add steps. A reduction of one order can unsettle the others at its limit.
+  /// Only adds a step. A reduction of one order can unsettle the others at its limit.
   void settle_order(OrderIndex index);
+  /// Adds the step with which kRelease040 precedes a mass cancel: it settles the orders that are
+  /// due before any is canceled. Later rules omit it, because it visits the account's whole book.
   void settle_account(AccountIndex account_index, std::function<bool(const Order&)> is_selected);
 
   /// Call it before a settled order is reduced to `remaining_quantity`.
@@ -52,7 +58,9 @@ class CrossExecutor {
     CrossType type{};
     Flag is_displaying =
         false;  // The displayed book has remainders, which have released their surplus.
-    std::array<std::uint8_t, 6> padding{};
+    Flag has_last_match = false;
+    std::uint8_t padding = 0;
+    std::uint32_t last_match_number = 0;  // Modulo 2^32.
   };
 
   /// Returns null unless the order can execute in a cross that has matches left.
@@ -71,6 +79,7 @@ class CrossExecutor {
   Matcher& matcher_;
   StepQueue& steps_;
   const EntryTime& time_;  // Of the log entry that is being applied.
+  RuleVersion rule_version_ = kCurrentRuleVersion;
   std::map<InstrumentId, Cross> crosses_;
 };
 

@@ -22,12 +22,17 @@ bool has_valid_amounts(const auto& request) {
   return true;
 }
 
-/// Returns 0 for none.
+/// Returns 0 for none, and for a fill-or-kill order.
 Quantity get_minimum_quantity(const auto& request) {
   if constexpr (requires { request.minimum_quantity; }) {
     return request.minimum_quantity;
   }
   return 0;
+}
+
+bool has_minimum_quantity(const auto& request) {
+  return get_minimum_quantity(request) > 0 ||
+         request.policy.get_lifetime() == ExecutionPolicy::Lifetime::kFillOrKill;
 }
 
 bool has_supported_terms(const auto& request) {
@@ -85,11 +90,14 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       stale_control_count_{
           context.metrics.add_counter("engine_stale_control_rejects_total",
                                       "Requests checked before a newer control or market open")},
+      scan_reject_count_{context.metrics.add_counter(
+          "engine_scan_budget_rejects_total",
+          "Orders of accounts that have scanned too many resting orders")},
       fence_count_{context.metrics.add_counter("engine_fences_total", "Fences committed")},
       open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")},
       statuses_{context, market_, last_trades_, feed_, channels},
-      auctioneer_{context,  market_, statuses_, book_,  crosses_,     jobs_,
-                  matcher_, feed_,   channels,  steps_, command_time_},
+      auctioneer_{context, market_, statuses_, book_,  crosses_,
+                  jobs_,   feed_,   channels,  steps_, command_time_},
       jobs_{context.metrics,
             accounts_,
             orders_,
@@ -139,7 +147,9 @@ void Engine::set_rule_version(RuleVersion version) {
   rule_version_ = version;
   responses_.set_rule_version(version);
   jobs_.set_rule_version(version);
+  crosses_.set_rule_version(version);
   auctioneer_.set_rule_version(version);
+  scan_budgets_.set_rule_version(version);
   update_trade_day();
 }
 
@@ -172,7 +182,7 @@ void Engine::on_timer(EntryTime time) {
   command_time_ = time;
   feed_.set_time(time.wall);
   if (!auctioneer_.must_finish_jobs()) {
-    jobs_.run_page(time.log);
+    jobs_.run_page(time.log, unconfirmed_commands_.has_queued_kill);
   }
   auctioneer_.run_due_work();
   if (unconfirmed_commands_.sequence != Sequence{}) {
@@ -218,6 +228,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   if (!jobs_.is_empty() || unconfirmed_commands_.sequence != Sequence{}) {
     save_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_);
   }
+  save_optional_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_);
 }
 
 void Engine::load_state(Bytes& checkpoint) {
@@ -248,6 +259,9 @@ void Engine::load_state(Bytes& checkpoint) {
   if (!try_load_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_)) {
     jobs_.clear();
     unconfirmed_commands_ = {};
+  }
+  if (!try_load_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_)) {
+    scan_budgets_.clear();
   }
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
@@ -380,11 +394,17 @@ void Engine::admit_request(GatewayId gateway_id, const auto& request) {
     jobs_.finish_jobs(account_index);
     return steps_.add_action([=, this] { admit_request(gateway_id, request); });
   }
-  jobs_.settle_request(account_index, request);
+  jobs_.settle_request(account_index, request,
+                       /*meets_makers=*/!scan_budgets_.is_exhausted(account_index));
+  const auto finish_request = [=, this] {
+    const std::uint64_t maker_count = jobs_.take_maker_count();
+    apply_request(gateway_id, account_index, request);
+    scan_budgets_.add_scan(account_index, maker_count);  // It must not refuse this very request.
+  };
   if (steps_.has_added_steps()) {
-    return steps_.add_action([=, this] { apply_request(gateway_id, account_index, request); });
+    return steps_.add_action(finish_request);
   }
-  apply_request(gateway_id, account_index, request);
+  finish_request();
 }
 
 void Engine::refuse_stale_request(GatewayId gateway_id, const auto& request) {
@@ -541,6 +561,12 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
     }
   }
   if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
+    return RejectReason::kOverloaded;
+  }
+  // While a job exists, every order scans the makers that it can meet.
+  if (!scan_budgets_.is_empty() && scan_budgets_.is_exhausted(origin.account_index) &&
+      (has_minimum_quantity(request) || !jobs_.is_empty())) [[unlikely]] {
+    scan_reject_count_.add();
     return RejectReason::kOverloaded;
   }
   return std::nullopt;
@@ -813,10 +839,14 @@ void Engine::on_command(const EngineCommand& command) {
              jobs_.has_cancels(accounts_.find_index(event.account_id))) {
     jobs_.finish_jobs(accounts_.find_index(event.account_id));
   }
-  // Commands are confirmed in order, and a kill must not wait behind a halt.
-  if ((event.type == EventType::kAccountKilled || event.type == EventType::kFirmChanged) &&
-      auctioneer_.has_halted_cross()) {
-    auctioneer_.finish_crosses({});
+  // Commands are confirmed in order, and a kill must not wait behind a halt or a paged cancel.
+  if (event.type == EventType::kAccountKilled || event.type == EventType::kFirmChanged) {
+    if (auctioneer_.has_halted_cross()) {
+      auctioneer_.finish_crosses({});
+    }
+    if (unconfirmed_commands_.sequence != Sequence{} && rule_version_ >= RuleVersion::kRelease041) {
+      unconfirmed_commands_.has_queued_kill = true;
+    }
   }
   steps_.add_action([this, event] { apply_event(event); });
   // A command without a sequence only repeats reference data, after an upgrade.

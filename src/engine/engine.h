@@ -59,6 +59,10 @@ class Engine : public Service {
   [[nodiscard]] std::vector<const Order*> list_displayed_orders() const;
   /// Returns the account's open orders, oldest first. No command is unfinished.
   [[nodiscard]] std::vector<OrderEvent> list_open_orders(AccountId account_id) const;
+  /// Returns whether the instrument's auction is priced and unfinished.
+  [[nodiscard]] bool has_cross(InstrumentId instrument_id) const {
+    return crosses_.has_cross(instrument_id);
+  }
   [[nodiscard]] const MarketTable& get_market() const { return market_; }
   void set_event_sink(const OrderEventSink* sink) { responses_.set_event_sink(sink); }
   /// Affects no result. See StepQueue.
@@ -78,7 +82,8 @@ class Engine : public Service {
   struct UnconfirmedCommands {
     Sequence sequence{};  // Of the newest; 0 for none.
     Flag has_close = false;
-    std::array<std::uint8_t, 7> padding{};
+    Flag has_queued_kill = false;  // One of them is a kill that follows another.
+    std::array<std::uint8_t, 6> padding{};
   };
 
   /// Adds the account if it is new.
@@ -165,6 +170,7 @@ class Engine : public Service {
   Metric& stale_request_count_;
   Metric& expired_count_;
   Metric& stale_control_count_;
+  Metric& scan_reject_count_;
   Metric& fence_count_;
   Metric& open_order_count_;
 
@@ -177,8 +183,9 @@ class Engine : public Service {
   CrossExecutor crosses_{orders_, book_, matcher_, steps_, command_time_};
   StatusTable statuses_;
   Auctioneer auctioneer_;
-  ConditionalMatcher conditional_matcher_{orders_,     market_,  statuses_,
-                                          auctioneer_, matcher_, steps_};
+  ScanBudgets scan_budgets_{command_time_};
+  ConditionalMatcher conditional_matcher_{orders_,  market_,       statuses_, auctioneer_,
+                                          matcher_, scan_budgets_, steps_};
   UnconfirmedCommands unconfirmed_commands_;
   BookJobs jobs_;
   MassCanceler canceler_{accounts_, orders_, matcher_, crosses_, jobs_, steps_};

@@ -270,8 +270,8 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
   const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
   const OrderTerms old_terms{order.side, original->get_certain_reserve_price(),
                              original->get_uncanceled_quantity()};
-  const auto reservation = risk_.fit_replace(old_terms, order, request.quantity, instrument,
-                                             orders_, has_held_requests_);
+  const auto reservation = risk_.fit_replace(old_terms, original->price, order, request.quantity,
+                                             instrument, orders_, has_held_requests_);
   if (reason != RejectReason{} || !reservation || reservation->is_truncated) [[unlikely]] {
     if (reason != RejectReason::kOverloaded && orders_.may_change_order(*original)) {
       return HoldReason::kReleases;  // They decide whether it is ignored, and what it requires.

@@ -30,6 +30,7 @@ struct PendingRequest {
   bool is_broadcast = false;             // See OrderTracker::send_unrestated_reduction.
   bool is_buy = false;                   // Set for an Enter or Replace, whose refusal has no side.
   bool is_rename = false;                // See kRenameQuantity.
+  bool reuses_surplus = false;           // See Reservation.
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine

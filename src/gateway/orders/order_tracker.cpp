@@ -71,8 +71,7 @@ inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage 
 inline void OrderTracker::insert_order(const Order& order) {
   orders_.insert(order);
   if (has_side_masks_) [[unlikely]] {
-    ++get_side_count(order);
-    index_order(order);
+    count_order(order);
   } else if (orders_.size() >= OrderTable::kMaxPrimarySize) [[unlikely]] {
     build_side_masks();  // Its first mass cancel would scan a larger book.
   }
@@ -84,8 +83,8 @@ inline void OrderTracker::erase_order(const Order& order) {
     --unbounded_count_;
     --reduction_counts_[to_underlying(order.engine_id)].unsent_count;
   }
-  if (has_side_masks_ && --get_side_count(order) == 0) [[unlikely]] {
-    side_masks_[to_underlying(order.instrument_id)] &= is_buy(order.side) ? kSellMask : ~kSellMask;
+  if (has_side_masks_) [[unlikely]] {
+    uncount_order(order);
   }
   orders_.erase(order.id);
 }
@@ -119,6 +118,8 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
     max_release.order_count = order.open_quantity > 0 ? 1 : 2;
   }
   max_release.amount += reservation.amount.units;
+  PendingRequest pending = add_pending_order(order, max_release, mode);
+  pending.reuses_surplus = reservation.reuses_surplus;
   send_order<ExtendedReplaceRequest>(order,
                                      ReplaceRequest{.policy = order.policy,
                                                     .order_id = order.id,
@@ -131,7 +132,7 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                                                     .assumes_no_call = reservation.assumes_no_call,
                                                     .additional_reserved = reservation.amount,
                                                     .attributes = order.attributes},
-                                     add_pending_order(order, max_release, mode));
+                                     pending);
   ++orders_.find(original.id)->pending_replace_count;
   ++pending_replace_count_;
   highest_replacement_id_ = order.id;
@@ -357,7 +358,7 @@ EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::u
   const auto [begin, end] = select_instruments({instrument_id}, side_masks_.size());
   for (std::size_t index = begin; index < end; ++index) {
     if ((side_masks_[index] & side_mask) != 0) {
-      engines.set(to_underlying(context_.reference_data.get_instruments()[index].engine_id));
+      engines |= instrument_orders_[index].engines;
     }
   }
   return engines;
@@ -366,20 +367,30 @@ EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::u
 void OrderTracker::build_side_masks() {
   has_side_masks_ = true;
   side_masks_.clear();
-  side_counts_.clear();
-  orders_.visit_entries([this](const Order& order) {
-    ++get_side_count(order);
-    index_order(order);
-  });
+  instrument_orders_.clear();
+  orders_.visit_entries([this](const Order& order) { count_order(order); });
 }
 
-std::uint32_t& OrderTracker::get_side_count(const Order& order) {
+void OrderTracker::count_order(const Order& order) {
   const std::size_t index = to_underlying(order.instrument_id);
-  if (index >= side_counts_.size()) {
-    side_counts_.resize(index + 1);
+  if (index >= instrument_orders_.size()) {
+    instrument_orders_.resize(index + 1);
     side_masks_.resize(index + 1);
   }
-  return side_counts_[index][is_buy(order.side)];
+  InstrumentOrders& instrument = instrument_orders_[index];
+  if (instrument.side_counts[0] == 0 && instrument.side_counts[1] == 0) {
+    instrument.engines.reset();
+  }
+  instrument.engines.set(to_underlying(order.engine_id));
+  ++instrument.side_counts[is_buy(order.side)];
+  index_order(order);
+}
+
+void OrderTracker::uncount_order(const Order& order) {
+  const std::size_t index = to_underlying(order.instrument_id);
+  if (--instrument_orders_[index].side_counts[is_buy(order.side)] == 0) {
+    side_masks_[index] &= is_buy(order.side) ? kSellMask : ~kSellMask;
+  }
 }
 
 void OrderTracker::index_order(const Order& order) {
@@ -643,6 +654,10 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       if (message.outcome == Outcome::kIgnored && response.request && response.request->is_rename) {
         report.type = ReportType::kModified;
         has_report = true;
+      }
+      if (message.code == to_underlying(RejectReason::kReplaceNotAllowed) && response.request &&
+          response.request->reuses_surplus) {
+        report.code = to_underlying(RejectReason::kStaleControl);  // A repeat may fit.
       }
       break;
   }

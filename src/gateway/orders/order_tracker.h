@@ -205,6 +205,12 @@ class OrderTracker {
     std::uint32_t mass_cancel_count = 0;  // Unanswered.
   };
 
+  struct InstrumentOrders {
+    std::array<std::uint32_t, 2> side_counts{};  // Of sells, and of buys.
+    /// Those that have had an order since there was none. The reference data can lag behind a move.
+    EngineSet engines;
+  };
+
   void send_request(EngineId engine_id, auto request, PendingRequest pending);
   /// Sends an Enter or Replace, as the `Extended` message if `order` needs that.
   template <typename Extended>
@@ -230,7 +236,8 @@ class OrderTracker {
   EngineSet find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask);
   void build_side_masks();
   void index_order(const Order& order);
-  [[nodiscard]] std::uint32_t& get_side_count(const Order& order);
+  void count_order(const Order& order);
+  void uncount_order(const Order& order);
   void on_mass_cancel_answered(const EngineResponse& response);
   void on_mass_cancel_release(const EngineResponse& response, Usage released);
   void send_mass_cancel_report(const ClientRequest& request) const;
@@ -263,8 +270,7 @@ class OrderTracker {
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
   /// has sent a mass cancel or has had a large book maintains it.
   std::vector<std::uint8_t> side_masks_;
-  /// Maintained with `side_masks_`: by InstrumentId, the numbers of sells and of buys.
-  std::vector<std::array<std::uint32_t, 2>> side_counts_;
+  std::vector<InstrumentOrders> instrument_orders_;  // By InstrumentId; maintained with them.
   MassCancelTable mass_cancels_;
   std::vector<ClientReport> withheld_rejects_;
   MonotonicTime withheld_reject_deadline_;

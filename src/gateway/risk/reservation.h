@@ -13,6 +13,9 @@ struct Reservation {
   Money amount;               // To add to the exposure.
   bool is_truncated = false;  // With more available, `reserve_price` or `amount` would be higher.
   bool assumes_no_call = false;  // See ReplaceRequest.
+  /// A Replace counts on what its original reserves above its limit. The end of an auction may
+  /// already have released that.
+  bool reuses_surplus = false;
 };
 
 /// Returns the highest price at which a sell of `quantity` may execute: that of the highest resting

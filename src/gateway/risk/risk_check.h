@@ -39,16 +39,24 @@ class RiskCheck {
     return compute_reservation(terms, get_max_sell_price(instrument, terms.quantity, orders),
                                get_available_in_order(is_buy(terms.side), orders));
   }
-  /// `order` replaces `old_terms`, and its chain has `chain_quantity`.
-  [[nodiscard]] std::optional<Reservation> fit_replace(const OrderTerms& old_terms,
+  /// `order` replaces `old_terms`, whose price is the one that it reserves, and its chain has
+  /// `chain_quantity`. What that reserves above `old_limit` counts only if nothing else covers it.
+  [[nodiscard]] std::optional<Reservation> fit_replace(const OrderTerms& old_terms, Price old_limit,
                                                        const Order& order, Quantity chain_quantity,
                                                        const Instrument& instrument,
                                                        const OrderTracker& orders,
                                                        bool has_held_requests) const {
     const OrderTerms terms{order.side, order.price, order.open_quantity};
     const Money available = get_available_in_order(is_buy(order.side), orders);
-    auto reservation = compute_replace_reservation(
-        old_terms, terms, get_max_sell_price(instrument, chain_quantity, orders), available);
+    const Price max_sell_price = get_max_sell_price(instrument, chain_quantity, orders);
+    auto reservation = compute_replace_reservation({old_terms.side, old_limit, old_terms.quantity},
+                                                   terms, max_sell_price, available);
+    if (old_terms.price > old_limit && (!reservation || reservation->is_truncated)) [[unlikely]] {
+      reservation = compute_replace_reservation(old_terms, terms, max_sell_price, available);
+      if (reservation) {
+        reservation->reuses_surplus = true;
+      }
+    }
     if (reservation && (reservation->is_truncated || has_held_requests) &&
         !order.may_take_liquidity && !is_buy(order.side)) [[unlikely]] {
       // Only an auction needs the surplus, and it would delay the requests of an account at its

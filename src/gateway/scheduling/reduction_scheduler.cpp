@@ -137,9 +137,11 @@ void ReductionScheduler::finish_or_defer_mass_cancel(const ClientRequest& reques
 
 // It has taken effect at some engine, so it is confirmed even if another has seen its id.
 bool ReductionScheduler::continue_mass_cancel(const ClientRequest& request, EngineSet engines) {
-  orders_.cancel_known_orders(request.order_id, resolve_filter(request).value(),
-                              orders_.get_oldest_position(),
-                              engines & select_mass_cancel_engines(request.order_id));
+  // Its symbol may have been delisted since, which follows the close of all its orders.
+  if (const auto filter = resolve_filter(request)) {
+    orders_.cancel_known_orders(request.order_id, *filter, orders_.get_oldest_position(),
+                                engines & select_mass_cancel_engines(request.order_id));
+  }
   if (!ownership_.are_all_restated()) {
     return false;
   }

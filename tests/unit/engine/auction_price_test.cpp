@@ -35,8 +35,11 @@ CrossPlan plan_orders(const Orders& orders, std::uint32_t reference_price,
     depths[index++ % 2].sides[order.is_buy][{limit, reserve_price}] += order.quantity;
   }
   const std::array<const AuctionDepth*, 2> pointers{&depths.front(), &depths.back()};
-  return plan_cross(
-      pointers, {{Price{kLowerBand}, Price{kUpperBand}}, Price{tick_size}, Price{reference_price}});
+  CrossPlanner planner{
+      pointers, {{Price{kLowerBand}, Price{kUpperBand}}, Price{tick_size}, Price{reference_price}}};
+  while (!planner.advance_plan(1)) {
+  }
+  return planner.get_plan();
 }
 
 TEST(AuctionPriceTest, EachRuleBreaksTheTiesOfThePreviousOne) {

@@ -238,6 +238,51 @@ TEST_F(AuctionTest, MassCancelSettlesTheOrdersThatItsOwnCancelsMakeDue) {
                           "ignored 0/0 0 released 0"));
 }
 
+TEST_F(AuctionTest, CrossTradeHasTheLastMatchNumberOfItsOwnAuction) {
+  engine_->set_auction_units_per_entry(2);
+  apply_action({kScope, kCall});
+  enter_order(0, Side::kBuy, 2, 100);
+  enter_order(1, Side::kSell, 1, 100);
+  apply_action({kScope, kUncross});
+  const Trade trade = harness_.peek_messages<Trade>(make_sequencer_node()).at(0);
+  enter_order(0, Side::kBuy, 1, 100, {}, kOtherInstrument);
+  enter_order(1, Side::kSell, 1, 100, {}, kOtherInstrument);
+  restart_from_checkpoint();
+  engine_->get_feed().write_image({});
+  apply_timer();
+  std::vector<MatchNumber> match_numbers;
+  for (Bytes records = engine_->get_feed().get_records(); !records.empty();) {
+    itch::visit_message(consume_block(records), [&](const auto& message) {
+      if constexpr (std::same_as<decltype(message), const itch::CrossTrade&>) {
+        match_numbers.push_back(MatchNumber{+message.match_number});
+      }
+    });
+  }
+  EXPECT_THAT(match_numbers, ElementsAre(trade.match_number));
+}
+
+TEST_F(AuctionTest, NoSliceOfAnImbalanceOrAPricingVisitsAllPrices) {
+  constexpr std::uint32_t kPriceCount = 50'000;
+  constexpr std::uint32_t kMaxPriceCountPerSlice = 2500;
+  Instrument instrument = kInstrument;
+  instrument.upper_band = kMaxPrice;
+  apply_event(EventType::kInstrumentChanged, instrument);
+  apply_action({.scope = kScope, .kind = kCall, .duration_ms = 10'000});
+  for (std::uint32_t price = 100; price < 100 + kPriceCount; ++price) {
+    enter_order(0, Side::kBuy, 1, price);
+    enter_order(1, Side::kSell, 1, price);
+  }
+  for (const Duration duration : {2s, 20s}) {
+    time_ += duration;
+    std::uint32_t slice_count = 1;
+    for (engine_->on_timer({.wall = time_}); engine_->has_unfinished_command(); ++slice_count) {
+      engine_->resume_command();
+    }
+    EXPECT_GT(slice_count, 2 * kPriceCount / kMaxPriceCountPerSlice);
+  }
+  EXPECT_TRUE(engine_->has_cross(kInstrument.id));
+}
+
 /// Account 0 has three buys, which is a large book, and a halt waits for their auction.
 class HaltedAuctionTest : public AuctionTest {
  protected:

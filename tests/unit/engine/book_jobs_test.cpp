@@ -104,6 +104,16 @@ TEST_F(BookJobsTest, AKillTakesEffectAtOnceAndIsConfirmedAfterItsLastCancel) {
   EXPECT_EQ(harness_.take_messages<CommandApplied>(kSequencer).at(0).sequence, Sequence{8});
 }
 
+TEST_F(BookJobsTest, AKillDoesNotWaitForTheGatewayOfAnotherAccountsCancel) {
+  send_command(7, EventType::kMassCancelOrdered, {}, MassCancelOrder{});
+  run_page();
+  send_command(8, EventType::kAccountKilled, AccountId{1}, EpochChange{Epoch{3}});
+  restart_from_checkpoint();
+  engine_->set_page_size(2);
+  run_page();
+  EXPECT_EQ(harness_.take_messages<CommandApplied>(kSequencer).at(0).sequence, Sequence{8});
+}
+
 TEST_F(BookJobsTest, AMassCancelSparesLaterOrdersAndEndsBeforeTheNextLogin) {
   send_message(MassCancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{7}});
   send_message(make_order(0, 8, Side::kSell, 1, 100));

@@ -69,6 +69,41 @@ TEST_F(MassCancelAnswerTest, DoesNotWaitForAnEngineWhoseOrdersAreClosed) {
               ElementsAre("accepted 6 6", StartsWith("rejected 7 insufficient_balance")));
 }
 
+TEST_F(MassCancelAnswerTest, FollowsTheCancelsAtAnEngineThatTheStreamHasYetToShow) {
+  start_session("LARGE", 1);
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway1 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  client.execute_requests(ouch::AccountQuery{.is_restated = true});
+  get_cluster().set_delay_filter(select_stream(kGateway1));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kInstrumentChanged,
+                        Instrument{.symbol = kEngine0Symbol, .engine_id = EngineId{1}},
+                        InstrumentChange::kSetEngine);
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  get_cluster().run_for(20ms);
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_drop_filter({});
+  ASSERT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "open 1 1"));
+  EXPECT_THAT(client.execute_requests(ouch::MassCancel{OrderId{2}}),
+              ElementsAre("canceled 1 1 U", "mass canceled 2"));
+}
+
+TEST_F(MassCancelAnswerTest, ArrivesIfItsSymbolIsDelistedWhileItWaits) {
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 1));
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(ouch::MassCancel{.order_id = OrderId{1}, .symbol = kEngine0Symbol});
+  ASSERT_THAT(client.receive_packets(500ms), testing::Not(testing::Contains("mass canceled 1")));
+  change_reference_data(EventType::kInstrumentChanged, Instrument{.symbol = kEngine0Symbol},
+                        InstrumentChange::kDelist);
+  get_cluster().run_for(20ms);
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("mass canceled 1"));
+}
+
 TEST_F(MassCancelAnswerTest, IsNoRejectAfterAReinstatement) {
   TestClient client = start_session();
   client.execute_requests(ouch::MassCancel{OrderId{1}}, make_buy(2, 1));

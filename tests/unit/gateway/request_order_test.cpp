@@ -389,6 +389,25 @@ TEST_F(RequestOrderTest, SellWithoutItsSurplusIsNotReplacedInACallThatTheStreamH
   EXPECT_THAT(client.receive_packets(), ElementsAre("executed 3 10@100"));
 }
 
+TEST_F(RequestOrderTest, ReplaceThatRacesTheEndOfAnAuctionIsRefusedOnlyAtTheLimitAndTemporarily) {
+  TestClient client = start_session();
+  TestClient large_client = start_session("LARGE");
+  change_reference_data(EventType::kTradingAction,
+                        TradingAction{.kind = TradingAction::Kind::kCall});
+  client.execute_requests(make_sell(1, 9, 90));
+  large_client.execute_requests(make_sell(1, 9, 90));
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind) {
+    return source.role == Role::kEngine && destination == kGateway0;
+  });
+  change_reference_data(EventType::kTradingAction,
+                        TradingAction{.kind = TradingAction::Kind::kUncross});
+  client.execute_requests(make_replace(1, 2, 9, 92));
+  large_client.execute_requests(make_replace(1, 2, 9, 92));
+  EXPECT_THAT(release_engine(large_client), ElementsAre("replaced 1>2 9"));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 3, 9, 92)),
+              ElementsAre("rejected 2 stale_control", "replaced 1>3 9"));
+}
+
 TEST_F(RequestOrderTest, OrderWaitsForASelfTradeCancel) {
   genesis.accounts[0].limits.self_trade_prevention = SelfTradePrevention::kCancelOldest;
   TestClient client = start_session();
