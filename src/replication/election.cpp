@@ -11,6 +11,8 @@ namespace {
 constexpr int kOwnerTimeoutFactor = 4;
 /// Processes that are starting stall, and a new group has no traffic that a failover would help.
 constexpr int kNewGroupTimeoutFactor = 20;
+/// A candidate waits this long for disks. It may not hear the quorum that could elect without it.
+constexpr Duration kMaxViewSyncTime = 60s;
 /// Exceeds the time between the starts of a cluster's hosts.
 constexpr Duration kMissingPeerTimeout = 5s;
 
@@ -199,6 +201,7 @@ void Election::enter_view(std::uint64_t view, ReplicaRole role) {
   was_synced_ = false;
   recovery_position_.reset();
   crash_hint_expiry_time_ = {};
+  view_start_time_ = group_.active_time;
   set_role(role);
   group_.metrics.view_changes.add();
 }
@@ -211,7 +214,25 @@ void Election::adopt_view(std::uint64_t view) {
   }
 }
 
+/// Returns whether every quorum that this candidate hears still has to sync its view. Another view
+/// would only start those syncs again.
+bool Election::is_waiting_for_disks() const {
+  std::size_t connected_count = 0;
+  std::size_t synced_count = state_.is_synced() ? 1 : 0;
+  for (const std::uint8_t peer_index : group_.peer_indexes) {
+    if (const Status* status = find_connected_status(peer_index)) {
+      ++connected_count;
+      synced_count += status->view == state_.get_view() && status->is_synced ? 1 : 0;
+    }
+  }
+  return connected_count > 0 && synced_count < 2 &&
+         group_.active_time - view_start_time_ < kMaxViewSyncTime;
+}
+
 void Election::check_timeout() {
+  if (role_ == ReplicaRole::kCandidate && is_waiting_for_disks()) {
+    contact_time_ = group_.active_time;
+  }
   timeout_.poll(group_.active_time);
   group_.metrics.leader_timeout_microseconds.set(timeout_.get_duration() / 1us);
   int factor = is_owner_role(role_) ? kOwnerTimeoutFactor : 1;

@@ -55,6 +55,7 @@ class Election {
   void set_role(ReplicaRole role);
   void enter_view(std::uint64_t view, ReplicaRole role);
   void adopt_view(std::uint64_t view);
+  [[nodiscard]] bool is_waiting_for_disks() const;
   void check_timeout();
   /// Nothing commits until all three have left view 0. Otherwise a group that then loses the other
   /// two disks would start again as a new one.
@@ -77,6 +78,7 @@ class Election {
   ReplicaRole role_ = ReplicaRole::kLeaderless;
   std::array<Peer, kReplicaCount> peers_;
   Duration contact_time_{};  // Of the last message that sustains `role_`.
+  Duration view_start_time_{};
   Duration next_status_time_{};
   Duration crash_hint_expiry_time_{};  // Until then, the leader's queued messages are no contact.
   bool has_timed_out_ = false;         // Since the last contact.

@@ -99,11 +99,17 @@ void SimulatedGroup::run_step() {
   time_ += kStep;
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     Host& host = hosts[index];
-    while (!host.is_disk_stalled && host.disk.get_pending_count() > 0 &&
+    const bool is_slow = host.write_interval > Duration{};
+    // The hosts' syncs do not end together.
+    if (is_slow && (time_ + index * 100 * kStep) % host.write_interval == Duration{}) {
+      host.disk.complete_all_operations();
+    }
+    const bool is_stalled = host.is_disk_stalled || is_slow;
+    while (!is_stalled && host.disk.get_pending_count() > 0 &&
            draw_chance(host.disk_completion_probability)) {
       host.disk.complete_random_operation();
     }
-    while (host.is_disk_stalled && host.disk.complete_next_operation(DiskQueue::kMemory)) {
+    while (is_stalled && host.disk.complete_next_operation(DiskQueue::kMemory)) {
     }
     if (host.process && !host.is_paused && !is_cpu_stolen(host)) {
       run_process(index);

@@ -39,6 +39,8 @@ class SimulatedGroup {
     double steal_share = 0;
     Duration steal_end_time{};
     bool is_disk_stalled = false;
+    /// If set, the disk is stalled, but ends its pending operations at each multiple of this time.
+    Duration write_interval{};
     double disk_completion_probability = 0.6;  // Of each further operation in one step.
     Duration link_time_per_byte{};             // Added to the group's, for what this host sends.
     double input_loss_probability = 0;
