@@ -11,6 +11,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPollInterval = 10ms;
 
 std::atomic<Clock::time_point> stall_end_time;
+std::atomic<Duration> sync_delay;
 
 }  // namespace
 
@@ -21,5 +22,9 @@ void wait_for_injected_stall() {
     std::this_thread::sleep_for(kPollInterval);
   }
 }
+
+void inject_sync_delay(Duration delay) { sync_delay = delay; }
+
+void wait_for_injected_sync_delay() { std::this_thread::sleep_for(sync_delay.load()); }
 
 }  // namespace kestrel

@@ -10,4 +10,9 @@ void inject_disk_stall(Duration duration);
 
 void wait_for_injected_stall();
 
+/// Likewise: every File::sync of this process takes `delay` longer, until the next call.
+void inject_sync_delay(Duration delay);
+
+void wait_for_injected_sync_delay();
+
 }  // namespace kestrel

@@ -51,6 +51,7 @@ class PosixOpenFile final : public File {
 
   Result<> sync() override {
     wait_for_injected_stall();
+    wait_for_injected_sync_delay();
     if (is_name_durable_) {
       return check_status(::fdatasync(descriptor_.get()), "sync");
     }

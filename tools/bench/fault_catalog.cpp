@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kFaultDuration = 2s;
 constexpr Duration kRestartDelay = 1s;
 constexpr Duration kDiskStallDuration = 10s;
+constexpr Duration kSlowDiskDuration = 60s;
+constexpr Duration kSlowSyncDelay = 2s;
 constexpr Duration kStarvationDuration = 5s;
 constexpr Duration kSnapshotAge = 400ms;
 
@@ -192,23 +194,42 @@ void partition_one_way(FaultContext& context) {
   isolate_leader(context, blocks_input, !blocks_input);
 }
 
-void stall_all_disks(FaultContext& context) {
+NodeIds list_nodes_with_disks(const FaultContext& context) {
   NodeIds node_ids;
   for (const Role role : {Role::kEngine, Role::kSequencer, Role::kAccountService}) {
     std::ranges::copy(context.list_nodes(role), std::back_inserter(node_ids));
   }
-  const auto read_unsynced_bytes = [&] {
-    return context.sum_metric(node_ids, "replication_unsynced_bytes");
-  };
-  context.stall_disks(node_ids, kDiskStallDuration);
-  sleep_unless_interrupted(kDiskStallDuration / 2);
-  // Read while nothing can sync, so that the next sync confirms both the stall and its end.
-  const std::uint64_t stalled_bytes = read_unsynced_bytes();
-  sleep_unless_interrupted(kDiskStallDuration / 2);
+  return node_ids;
+}
+
+std::uint64_t sum_unsynced_bytes(const FaultContext& context) {
+  return context.sum_metric(list_nodes_with_disks(context), "replication_unsynced_bytes");
+}
+
+/// `unsynced_bytes` was read when the fault had lasted for `duration`.
+void confirm_backlog_drains(FaultContext& context, std::uint64_t unsynced_bytes,
+                            Duration duration) {
   context.confirm_condition(
       fmt::format("the logs had {} unsynced bytes after {} s, and then fewer than half as many",
-                  stalled_bytes, kDiskStallDuration / 2s),
-      [&] { return read_unsynced_bytes() < stalled_bytes / 2; });
+                  unsynced_bytes, duration / 1s),
+      [&] { return sum_unsynced_bytes(context) < unsynced_bytes / 2; });
+}
+
+void stall_all_disks(FaultContext& context) {
+  context.stall_disks(list_nodes_with_disks(context), kDiskStallDuration);
+  sleep_unless_interrupted(kDiskStallDuration / 2);
+  // Read while nothing can sync, so that the next sync confirms both the stall and its end.
+  const std::uint64_t stalled_bytes = sum_unsynced_bytes(context);
+  sleep_unless_interrupted(kDiskStallDuration / 2);
+  confirm_backlog_drains(context, stalled_bytes, kDiskStallDuration / 2);
+}
+
+void slow_all_disks(FaultContext& context) {
+  context.delay_syncs(list_nodes_with_disks(context), kSlowSyncDelay);
+  sleep_unless_interrupted(kSlowDiskDuration);
+  const std::uint64_t unsynced_bytes = sum_unsynced_bytes(context);
+  context.delay_syncs(list_nodes_with_disks(context), {});
+  confirm_backlog_drains(context, unsynced_bytes, kSlowDiskDuration);
 }
 
 constexpr unsigned kDiskResources = kEngineResource | kSequencerResource | kAccountServiceResource;
@@ -239,6 +260,7 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"responder-slow", kEngineResource, starve_replica<Role::kEngine, 1>},
     {"sequencer-slow", kSequencerResource, starve_replica<Role::kSequencer, 0>},
     {"disk-stall", kDiskResources, stall_all_disks},
+    {"disk-slow", kDiskResources, slow_all_disks},
     {"cpu-contention", kAllResources, [](FaultContext& context) { context.contend_for_cpus(); }},
 });
 
@@ -246,6 +268,6 @@ constexpr auto kFaults = std::to_array<Fault>({
 
 std::span<const Fault> list_faults() { return kFaults; }
 
-std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 5); }
+std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 6); }
 
 }  // namespace kestrel::bench

@@ -150,6 +150,13 @@ void FaultContext::stall_disks(const NodeIds& node_ids, Duration duration) {
   }
 }
 
+void FaultContext::delay_syncs(const NodeIds& node_ids, Duration delay) {
+  const Deployment& deployment = cluster_.get_deployment();
+  for (const NodeId node_id : node_ids) {
+    check_result(request_sync_delay(deployment, *deployment.find_node(node_id), delay));
+  }
+}
+
 void FaultContext::move_sessions(std::size_t stride) {
   load_.move_sessions(stride);
   confirm_condition(fmt::format("1 of every {} sessions logged in again", stride),

@@ -43,6 +43,8 @@ class FaultContext {
   void set_rules(const NodeIds& node_ids, const std::vector<FaultRule>& rules);
   /// Blocks the writes and syncs of `node_ids` until `duration` from now.
   void stall_disks(const NodeIds& node_ids, Duration duration);
+  /// Adds `delay` to each sync of `node_ids`, until the next call.
+  void delay_syncs(const NodeIds& node_ids, Duration delay);
   /// Makes every `stride`th session log in at another gateway, and waits for the logins.
   void move_sessions(std::size_t stride);
 

@@ -21,6 +21,7 @@ constexpr const char* kJournalRepairPath = "/internal/v1/journal-repair";
 constexpr const char* kLogRepairPath = "/internal/v1/log-repair";
 constexpr const char* kDeliveryPath = "/internal/v1/trade-delivery";
 constexpr const char* kDiskStallPath = "/internal/v1/disk-stall";
+constexpr const char* kSyncDelayPath = "/internal/v1/sync-delay";
 constexpr std::uint64_t kMaxDiskStallMilliseconds = 600'000;
 constexpr Duration kRequestTimeout = 10s;
 constexpr WorkerPool kPositionPool{1};
@@ -85,12 +86,19 @@ void add_disk_stall_route(NodeRuntime& runtime) {
     add_number_route(runtime, kDiskStallPath, [](std::uint64_t milliseconds) {
       inject_disk_stall(std::min(milliseconds, kMaxDiskStallMilliseconds) * 1ms);
     });
+    add_number_route(runtime, kSyncDelayPath, [](std::uint64_t nanoseconds) {
+      inject_sync_delay(std::min(nanoseconds, kMaxDiskStallMilliseconds * 1'000'000) * 1ns);
+    });
   }
 }
 
 Result<> request_disk_stall(const Deployment& deployment, const NodeConfig& node,
                             Duration duration) {
   return send_number_request(deployment, node, kDiskStallPath, duration / 1ms);
+}
+
+Result<> request_sync_delay(const Deployment& deployment, const NodeConfig& node, Duration delay) {
+  return send_number_request(deployment, node, kSyncDelayPath, std::max(delay, 1ns) / 1ns);
 }
 
 void add_log_position_route(NodeRuntime& runtime, const Replica& replica) {

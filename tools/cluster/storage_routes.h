@@ -23,6 +23,9 @@ void add_disk_stall_route(NodeRuntime& runtime);
 /// A fault: blocks the writes and syncs of `node` for `duration`. Needs `fault_injection`.
 [[nodiscard]] Result<> request_disk_stall(const Deployment& deployment, const NodeConfig& node,
                                           Duration duration);
+/// Likewise: adds `delay` to each sync of `node`, until the next call.
+[[nodiscard]] Result<> request_sync_delay(const Deployment& deployment, const NodeConfig& node,
+                                          Duration delay);
 
 /// `replica` must outlive NodeRuntime::run.
 void add_log_position_route(NodeRuntime& runtime, const Replica& replica);
