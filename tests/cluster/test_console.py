@@ -558,7 +558,11 @@ def test_mode_balance_and_positions_of_an_account(cluster, console):
     console.confirm_action("#set-balance", amount="2000", next_day="true")
     console.wait_for_text("#account-exposure", r"Next day's balance\s+2,000.00")
     console.confirm_action("#set-position-limit", max_short="0")
-    console.wait_for_text("#account-limits", "each: – long, 0 short")
+    console.wait_for_text("#account-limits", "each: unlimited long, 0 short")
+    console.confirm_action("#set-position-limit", max_long="7")
+    console.wait_for_text("#account-limits", "each: 7 long, 0 short")
+    console.confirm_action("#set-position-limit", symbol="SYM001", max_long="none")
+    console.wait_for_text("#account-limits", "SYM001: unlimited long, 0 short")
 
 
 def test_firm_shows_its_warning_and_can_be_killed(cluster, console):
@@ -655,12 +659,12 @@ def test_search_finds_names_and_lists_have_pages(desk, console, tmp_path):
     console.wait_for_text("#found-logins", r"N129\s+enabled\s+1129")
     console.find_element("#search input").send_keys("acm\n")
     console.open_dialog("#found-firms a")
-    console.wait_for_text("#account-list-count", "^50 of 70$")
+    console.wait_for_text("#account-list-count", "^50 of 70, from id 1000$")
     console.open_dialog("#account-list-pager a")
     console.wait_for_text("#account-list", r"Balance\s+1050\s")
     assert console.read_text("#account-list-pager") == "First"
-    console.confirm_action("#create-account", account_id="1500", firm="ACME")
-    console.wait_for_text("#account-list-count", "^21 of 71$")
+    console.confirm_action("#create-account", account_id="1500")
+    console.wait_for_text("#account-list-count", "^21 of 71, from id 1050$")
     assert console.find_clipped_elements(390, 800) == []
     console.open_dialog("[href='#firms']")
     console.open_dialog("#firms-pager [name=next]")
@@ -762,3 +766,90 @@ def test_audit_panel_shows_any_argument_as_text(cluster, desk, console, value):
                                                  f'{{"reason": {value}}}', token)[0] in (400, 403)
     desk.run_command("account withdraw 1 5")
     console.wait_for_text("#actions", "account withdraw")
+
+
+def test_halted_market_and_blocked_firm_are_shown_wherever_they_apply(desk, console):
+    create_firm_operator(desk, "OWN", 1)
+    for command in ["instrument halt SYM000", "market halt", "firm suspend OWN"]:
+        desk.run_command(command)
+    console.wait_for_text("#market", "open, halted")
+    console.open_dialog("[href='#accounts']")
+    console.wait_for_text("#account-list", r"OWN\s+gross\s+firm suspended")
+    console.open_dialog("[href='#firms']")
+    console.wait_for_text("#firms", r"OWN\s+suspended[^\n]*\snone\s")
+    console.open_dialog("[href='#market']")
+    console.wait_for_text("#market-control", "Resume")
+    console.open_dialog("#instruments button[data-action*='/resume']")
+    console.wait_for_text("#confirmation-text", "The market is halted")
+
+
+def test_dead_engine_and_unknown_health_are_not_shown_as_working(cluster, desk, console):
+    open_with_token(console, desk.create_operator("anna", "viewer").token)
+    console.wait_for_text("#caller", "anna")
+    console.open_dialog("[href='#market']")
+    kill_nodes([*cluster.get_nodes("engine-1"), cluster.gateways[0]])
+    console.wait_for_text("#instruments", r"SYM001\s+engine not answering")
+    console.wait_for_text("#health", "not .* and 1 more")
+    kill_nodes(cluster.get_nodes("sequencer")[:2])
+    console.wait_for_text("#health", "unknown")
+
+
+def test_figures_that_precede_a_confirmed_action_are_dimmed(console):
+    console.open_account(3)
+    console.wait_for_text("#account-positions", "No trades")
+    console.browser.execute_script("""
+        const fetchResponse = fetch;
+        window.fetch = (url, options) =>
+          /positions/.test(url) ? new Promise(() => {}) : fetchResponse(url, options);""")
+    console.confirm_action("#kill")
+    assert "stale" in console.find_element("#account-positions").get_attribute("class")
+
+
+def test_focus_follows_a_halted_symbol_and_an_uncross_shows_its_result(cluster, desk, console):
+    desk.apply_action("instrument call SYM000")
+    for account_id, side in [(1, "B"), (2, "S")]:
+        open_session(cluster, account_id).enter_order(5, side=side)
+    console.open_dialog("[href='#market']")
+    console.confirm_action("#instruments button[data-action*='/uncross']")
+    console.wait_for_text("#action-result", "5 shares at 100.00")
+    console.confirm_action("#instruments button[data-action*='Halt SYM003']")
+    console.wait_for_text("#instruments tr:nth-child(2)", r"SYM003\s+halted")
+    assert "Resume SYM003" in console.browser.switch_to.active_element.get_attribute("data-action")
+
+
+def test_second_click_of_a_confirmation_does_not_reach_the_page(console):
+    console.open_account(3)
+    console.confirm_action("#cancel-orders")
+    console.browser.execute_script(
+        "getElement('kill').dispatchEvent(new MouseEvent('click', {detail: 2, bubbles: true}))")
+    assert not console.read_text("#confirmation")
+
+
+def test_refusal_behind_a_dialog_outlasts_its_confirmation(console):
+    console.open_account(3)
+    console.browser.execute_script("""
+        const fetchResponse = fetch, gate = new Promise((resolve) => window.release = resolve);
+        window.fetch = async (url, options) =>
+          (/withdraw/.test(url) && await gate, fetchResponse(url, options));""")
+    console.send_action("#withdraw", amount="2000000")
+    console.open_dialog("#cancel-orders")
+    console.browser.execute_script("release()")
+    console.wait_for_text("#action-result", "Withdraw.*refused")
+    console.find_element("#confirmation [name=reason]").send_keys("test\n")
+    console.wait_for_text("#action-result", r"(?s)Withdraw.*refused.*Cancel all.*confirmed at")
+
+
+def test_numeric_name_padded_filter_and_delisted_selection(desk, console):
+    desk.run_command("firm create 500")
+    console.open_account(500)
+    console.wait_for_text("#account-state:not(.stale)", "unknown account")
+    console.open_dialog("#account-search a")
+    console.wait_for_text("#found-firms", r"500\s+active")
+    console.open_dialog("[href='#market']")
+    console.wait_for_text("#depth-symbol", "SYM000")
+    desk.end_day()
+    desk.run_command("instrument delist SYM000")
+    console.wait_for_text("#depth-symbol", "SYM001")
+    wait_for_value(lambda: console.read_text("#connection-error"), "")
+    console.find_element("#instrument-filter").send_keys(" sym002 ")
+    console.wait_for_text("#instrument-count", "^1 of 7$")

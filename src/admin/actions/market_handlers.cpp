@@ -256,8 +256,10 @@ ApiResult<Json> start_day(Call& call) {
 
 ApiResult<Json> show_day(Call& call) {
   Json result;
-  const auto sequence = call.visit_reference_data(
-      [&](const ReferenceData& data) { result = describe_market(data.get_market_state()); });
+  const auto sequence = call.visit_reference_data([&](const ReferenceData& data) {
+    result = describe_market(data.get_market_state());
+    result["halted"] = data.get_trading_data().is_market_halted();
+  });
   KESTREL_RETURN_IF_ERROR(sequence);
   result["sequence"] = *sequence;
   return result;

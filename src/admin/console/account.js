@@ -6,7 +6,7 @@ const MAX_ORDER_COUNT = 1500;
 const AMOUNT_FIELD = {name: "amount", label: "Amount", placeholder: "Such as 2500.50"};
 const SYMBOL_FIELD = {name: "symbol", label: "Symbol"};
 const OPTIONAL_FLAG = {choices: ["true"], placeholder: "false", isOptional: true};
-const OPTIONAL_QUANTITY = {placeholder: "Unlimited", isInteger: true, isOptional: true};
+const OPTIONAL_QUANTITY = {placeholder: "Unchanged; none for no limit", isInteger: true, isOptional: true};
 const LIMIT_FIELDS = [
   {name: "max_order_notional", label: "Order notional"},
   {name: "max_order_quantity", label: "Order quantity", isInteger: true},
@@ -56,6 +56,7 @@ const ACCOUNT_ACTIONS = {
       {name: "max_short", label: "Shares short", ...OPTIONAL_QUANTITY},
       {name: "remove", label: "Remove the limit", ...OPTIONAL_FLAG},
     ],
+    completeValues: completePositionLimit,
   },
   "set-firm": {
     title: "Change the firm of",
@@ -86,12 +87,29 @@ const OWNER_STATES = {
   unresponsive: ["gateway unresponsive", "warning"],
 };
 
+// Those of the account whose page is shown.
+let shownPositionLimits = [];
+
+// The API takes an omitted side for unlimited, so an empty field gets the limit that applies now.
+function completePositionLimit(values) {
+  if (values.remove) {
+    return values;
+  }
+  const findLimit = (name) => shownPositionLimits.find(({symbol}) => symbol?.toUpperCase() === name?.toUpperCase());
+  const limit = findLimit(values.symbol) ?? findLimit(undefined) ?? {};
+  const entries = Object.entries({max_long: limit.max_long, max_short: limit.max_short, ...values});
+  return Object.fromEntries(entries.filter(
+    ([name, value]) => !name.startsWith("max_") || (value != null && value !== "none")));
+}
+
 function formatPositionLimit({symbol, max_long: maxLong, max_short: maxShort}) {
-  return `${symbol ?? "each"}: ${formatCount(maxLong)} long, ${formatCount(maxShort)} short`;
+  const formatSideLimit = (count) => count === null ? "unlimited" : formatCount(count);
+  return `${symbol ?? "each"}: ${formatSideLimit(maxLong)} long, ${formatSideLimit(maxShort)} short`;
 }
 
 function renderLimits({limits, restricted_symbols: symbols, position_limits: positionLimits,
                        engines, next_engines: nextEngines}) {
+  shownPositionLimits = positionLimits;
   const formatLimit = (value, formatValue) => Number(value) ? formatValue(value) : "none";
   renderInto("account-limits", makeTable(["", ">"], [
     ["Order notional", formatLimit(limits.max_order_notional, formatAmount)],
@@ -122,9 +140,7 @@ function showAccountActions(names) {
 function renderAccount(account) {
   const {owner} = account;
   getElement("account").classList.remove("unknown");
-  const firmBadge = account.firm_state === "active" ? null : makeBadge(`firm ${account.firm_state}`, "error");
-  renderInto("account-state",
-    makeKillBadge(account) ?? firmBadge ?? makeBadge(...OWNER_STATES[owner.state]));
+  renderInto("account-state", makeKillBadge(account) ?? makeBadge(...OWNER_STATES[owner.state]));
   showAccountActions(Object.keys(ACCOUNT_ACTIONS).filter(
     (name) => !account.closed && name !== (account.killed ? "kill" : "reinstate")));
   renderInto("account-totals",
@@ -226,6 +242,8 @@ function resetAccountPage(accountId) {
   getElement("account").classList.remove("unknown");
   pageIndexes.delete("account-orders");
   getElement("account-title").textContent = `Account ${accountId}`;
+  renderInto("account-search",
+    makeElement("a", {href: `#${new URLSearchParams({search: accountId})}`}, "Firms and logins with this number"));
   for (const [name, action] of Object.entries(ACCOUNT_ACTIONS)) {
     getElement(name).onclick = () => confirmAction({
       ...action,

@@ -41,7 +41,8 @@ async function runAction({path, title, values}) {
     if (!controller.signal.aborted) {
       const time = new Date().toISOString().slice(11, 19);
       const isPending = ["muted", "warning"].includes(className);
-      Object.assign(status, {text: `${time} UTC ${title}: ${text}`, className, isPending});
+      Object.assign(status, {text: `${time} UTC ${title}: ${text}`, className, isPending,
+        isUnseen: getElement("confirmation").open});
       renderActionStatuses();
     }
   };
@@ -50,18 +51,21 @@ async function runAction({path, title, values}) {
     status.isStopped = true;
     controller.abort();
   };
-  actionStatuses = [
-    ...actionStatuses.filter(({isPending, operatorName}) => isPending || operatorName !== caller.name), status];
+  // An outcome that arrived behind this action's dialog stays.
+  actionStatuses = [...actionStatuses.filter(
+    ({isPending, isUnseen, operatorName}) => isPending || isUnseen || operatorName !== caller.name), status];
   refusedAction = null;
   setStatus("sent…", "muted");
   const slowTimer = setTimeout(() => setStatus("not yet confirmed…", "warning"), SLOW_ACTION_MS);
   let retryCount = 0;
   try {
-    const {sequence} = await sendAction(path, values, controller.signal, (error) => {
+    const {sequence, auction_price: price, auction_quantity: quantity} = await sendAction(path, values, controller.signal, (error) => {
       clearTimeout(slowTimer);
       setStatus(`not yet confirmed; retry ${++retryCount} (${error.message})`, "warning");
     });
-    setStatus(`confirmed at sequence ${sequence}`, "ok");
+    const auctionText = price ? `${formatCount(quantity)} shares at ${formatAmount(price)}, ` : "";
+    setStatus(`${auctionText}confirmed at sequence ${sequence}`, "ok");
+    invalidateFigures();
   } catch (error) {
     const outcome = error.code === "not_copied" ? "applied" : error.isOutcomeUnknown ? "outcome unknown" : "refused";
     setStatus(`${outcome}: ${error.message}`, "error");
@@ -72,8 +76,8 @@ async function runAction({path, title, values}) {
   clearTimeout(slowTimer);
 }
 
-function makeField({name, label, choices, placeholder = "", isOptional = false}) {
-  const attributes = {name, placeholder, autocomplete: "off", ...(isOptional ? {} : {required: ""})};
+function makeField({name, label, choices, placeholder = "", value = "", isOptional = false}) {
+  const attributes = {name, placeholder, value, autocomplete: "off", ...(isOptional ? {} : {required: ""})};
   const control = choices
     ? makeElement("select", attributes, makeElement("option", {value: ""}, placeholder),
       choices.map((choice) => makeElement("option", {}, choice)))
@@ -96,7 +100,9 @@ function removeGrouping(text, {name, isInteger}) {
 }
 
 // `action` has a path, title and description, fixed `values`, and the `fields` to ask for.
-function confirmAction({fields = [], ...action}) {
+// `completeValues` maps the form's values to the request's.
+function confirmAction({fields = [], completeValues = (values) => values, ...action}) {
+  actionStatuses.forEach((status) => status.isUnseen = false);
   const dialog = getElement("confirmation");
   const form = getElement("confirmation-form");
   getElement("confirmation-title").textContent = `${action.title}?`;
@@ -126,7 +132,7 @@ function confirmAction({fields = [], ...action}) {
       (field) => [field.name, removeGrouping(form.elements[field.name].value.trim(), field)]);
     const values = Object.fromEntries(entries.filter(([, value]) => value !== ""));
     values.reason = form.reason.value.trim();
-    runAction({...action, values: {...action.values, ...values}});
+    runAction({...action, values: {...action.values, ...completeValues(values)}});
   };
   dialog.showModal();
 }
@@ -135,6 +141,18 @@ function confirmAction({fields = [], ...action}) {
 const makeActionButton = (label, action) => canCall(action.path)
   ? makeElement("button", {class: "small", "data-action": JSON.stringify(action)}, label)
   : makeText("");
+
+// The second click of a double click in the dialog must not reach the page behind it.
+let isDialogGesture = false;
+addEventListener("click", (event) => {
+  const isInDialog = getElement("confirmation").contains(event.target);
+  if (event.detail < 2) {
+    isDialogGesture = isInDialog;
+  } else if (isDialogGesture && !isInDialog) {
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  }
+}, {capture: true});
 
 addEventListener("click", ({target}) => {
   if (target.dataset?.action) {

@@ -18,6 +18,11 @@ const RULE_FIELDS = [
 ];
 
 let tradingStatuses = new Map();  // By symbol.
+let isMarketHalted = false;
+
+// An instrument's halt and the market's are independent.
+const describeMarketHalt = (symbol) =>
+  symbol && isMarketHalted ? " The market is halted, so orders are rejected until it resumes." : "";
 
 // Without a `symbol`, the button acts on the market.
 function makeTradingButton(label, symbol, verb, title, description, fields = []) {
@@ -31,12 +36,13 @@ function makeTradingButton(label, symbol, verb, title, description, fields = [])
 }
 
 const makeHaltButton = (symbol, isHalted) => isHalted
-  ? makeTradingButton("Resume", symbol, "resume", "Resume", "Orders are accepted again.")
+  ? makeTradingButton("Resume", symbol, "resume", "Resume",
+    symbol ? `Ends its own halt.${describeMarketHalt(symbol)}` : "Orders are accepted again, except in halted symbols.")
   : makeTradingButton("Halt", symbol, "halt", "Halt", "New orders are rejected.", [CANCEL_ORDERS_FIELD]);
 
 const makeAuctionButtons = (symbol, isInCall) => [
   makeTradingButton("Call", symbol, "call", "Start a call in",
-    "Orders wait for an auction. This also ends the halt.", CALL_FIELDS), " ",
+    `Orders wait for an auction. This also ends its halt.${describeMarketHalt(symbol)}`, CALL_FIELDS), " ",
   ...(isInCall ? [makeTradingButton("Uncross", symbol, "uncross", "Uncross",
     "The auction executes now."), " "] : []),
   makeTradingButton("Rules", symbol, "set-rules", "Change the price rules of",
@@ -64,6 +70,7 @@ const TRADING_STATUS_POLL = {
   elementIds: ["market-control"],
   fetchData: () => fetchQuery("market/status"),
   renderData: ({halted, instruments: statuses}) => {
+    isMarketHalted = halted;
     tradingStatuses = new Map(statuses.map((status) => [status.symbol, status]));
     renderInto("market-control", makeText([makeHaltButton(null, halted), " ",
       ...makeAuctionButtons(null, statuses.some(({symbol}) => isInCall(symbol)))]));

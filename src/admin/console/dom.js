@@ -38,9 +38,21 @@ function patchChildren(parent, newNodes) {
 
 const renderedIds = new Set();
 
+// Rows can change their order, so the focus follows its button's subject and not its position.
 function renderInto(id, ...nodes) {
+  const element = getElement(id);
+  const readAction = (button) => button?.dataset.action && JSON.parse(button.dataset.action);
+  const getSubject = ({values}) => JSON.stringify(Object.values(values ?? {}).filter((value) => typeof value === "string"));
+  const focusedAction = element.contains(document.activeElement) && readAction(document.activeElement);
   renderedIds.add(id);
-  patchChildren(getElement(id), nodes);
+  patchChildren(element, nodes);
+  const newAction = focusedAction && readAction(document.activeElement);
+  if (focusedAction && (!newAction || getSubject(newAction) !== getSubject(focusedAction))) {
+    const buttons = [...element.querySelectorAll("[data-action]")]
+      .filter((button) => getSubject(readAction(button)) === getSubject(focusedAction));
+    document.activeElement.blur();
+    (buttons.find((button) => readAction(button).path === focusedAction.path) ?? buttons[0])?.focus();
+  }
 }
 
 const makeText = (text, className = "") => makeElement("span", {class: className}, text);
@@ -70,15 +82,20 @@ function selectPageRows(id, rows, pageSize, renderTable) {
   return rows.slice(index * pageSize, (index + 1) * pageSize);
 }
 
+const formatFirmState = (state) => state === "kill_pending" ? "kill not yet confirmed" : state;
+
 // Returns null for an account that can trade.
-function makeKillBadge({killed, kill_pending: isPending, closed}) {
+function makeKillBadge({killed, kill_pending: isPending, closed, firm_state: firmState = "active"}) {
   if (closed) {
     return makeBadge("closed", "muted");
   }
   if (isPending) {
     return makeBadge("kill not yet confirmed", "warning");
   }
-  return killed ? makeBadge("killed", "error") : null;
+  if (killed) {
+    return makeBadge("killed", "error");
+  }
+  return firmState === "active" ? null : makeBadge(`firm ${formatFirmState(firmState)}`, "error");
 }
 
 function makeTile(label, value, detail, className = "") {

@@ -28,7 +28,7 @@ const FIRM_ACTIONS = {
 
 let firms = [];
 
-const makeFirmBadge = ({state}) => makeBadge(state, FIRM_STATE_CLASSES[state]);
+const makeFirmBadge = ({state}) => makeBadge(formatFirmState(state), FIRM_STATE_CLASSES[state]);
 
 function makeFirmButtons({name, state}) {
   const hiddenName = state === "active" ? "reinstate" : "suspend";
@@ -38,7 +38,7 @@ function makeFirmButtons({name, state}) {
 }
 
 function makeFirmWarning({warning, warning_percent: percent, account_warning_count: accountCount}) {
-  const text = warning ? "firm" : `${formatCount(accountCount)} accounts`;
+  const text = warning ? "firm" : `${formatCount(accountCount)} account${accountCount === 1 ? "" : "s"}`;
   return warning || accountCount > 0 ? makeBadge(`${text} at ${percent}%`, "warning") : "";
 }
 
@@ -53,7 +53,8 @@ function renderFirms() {
     makeFirmBadge(firm),
     makeFirmWarning(firm),
     formatCount(firm.account_count),
-    ...[firm.used, firm.credit, firm.limit].map(formatAmount),
+    ...[firm.used, firm.credit].map(formatAmount),
+    Number(firm.limit) ? formatAmount(firm.limit) : "none",
     makeFirmButtons(firm),
   ]);
   renderInto("firms",

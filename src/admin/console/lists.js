@@ -6,7 +6,8 @@ const MAX_LINKED_ACCOUNTS = 8;
 
 function renderAccountList({accounts, account_count: accountCount}, filter) {
   const shown = accounts.slice(0, ACCOUNT_PAGE_SIZE);
-  renderInto("account-list-count", makeText(`${shown.length} of ${formatCount(accountCount)}`));
+  renderInto("account-list-count", makeText(`${shown.length} of ${formatCount(accountCount)}` +
+    (shown.length > 0 && shown.length < accountCount ? `, from id ${shown[0].account_id}` : "")));
   const [available, balances] = ["available", "balance"].map(
     (name) => formatAmountColumn(shown.map((account) => account[name])));
   const rows = shown.map((account, index) => [
@@ -76,6 +77,7 @@ getElement("create-account").onclick = () => confirmAction({
   fields: [
     {name: "account_id", label: "Account id"},
     {name: "balance", label: "Balance", placeholder: "0", isOptional: true},
-    {name: "firm", label: "Firm", placeholder: "default", isOptional: true},
+    {name: "firm", label: "Firm", placeholder: "default", isOptional: true,
+      value: new URLSearchParams(location.hash.slice(1)).get("firm") ?? ""},
   ],
 });

@@ -5,6 +5,7 @@ const STALE_DELAY_MS = 1500;
 
 const staleTimers = new Map();  // By element id. They continue while another page is shown.
 let pageController = new AbortController();
+let pagePolls = [];
 const pollErrors = new Map();
 
 // These run on every page, so the charts have no gap after a visit to an account.
@@ -15,8 +16,8 @@ const COMMON_POLLS = [
     elementIds: ["market"],
     fetchData: () => fetchQuery("day/show"),
     renderData: (day) => {
-      renderInto("market",
-        makeBadge(`Day ${day.day_number}: ${day.phase}`, day.phase === "open" ? "ok" : "warning"));
+      renderInto("market", makeBadge(`Day ${day.day_number}: ${day.phase}${day.halted ? ", halted" : ""}`,
+        day.halted ? "error" : day.phase === "open" ? "ok" : "warning"));
       renderDayControl(day);
     },
   },
@@ -26,6 +27,7 @@ const COMMON_POLLS = [
     requiredPath: "node/list",
     fetchData: async () => (await fetchQuery("node/list", {metrics: true})).nodes,
     renderData: makeMetricsRenderer(),
+    renderError: () => renderInto("health", makeBadge("nodes' health unknown", "warning")),
   },
 ];
 
@@ -62,7 +64,9 @@ async function refreshPoll(poll, signal) {
     setFreshness(poll, true);
   } else if (["unknown_account", "unknown_firm", "invalid_argument"].includes(error.code)) {
     poll.renderUnknownId?.(error);  // The cause is an argument in the page's address.
+    setFreshness(poll, Boolean(poll.renderUnknownId));
   } else {
+    poll.renderError?.();
     pollErrors.set(poll, error.message);
   }
   renderPollErrors();
@@ -75,17 +79,27 @@ async function runPoll(poll, signal) {
   }
 }
 
-function selectPage(pageId, polls) {
-  clearConfirmations();
+function restartPolls() {
   pageController.abort();
   pageController = new AbortController();
+  pagePolls.forEach((poll) => runPoll(poll, pageController.signal));
+}
+
+// The figures shown, and the answers in flight, precede an action that was just confirmed.
+function invalidateFigures() {
+  pagePolls.forEach((poll) => setFreshness(poll, false));
+  restartPolls();
+}
+
+function selectPage(pageId, polls) {
+  clearConfirmations();
   pollErrors.clear();
   renderPollErrors();
   getElement("confirmation").close();
   getElement("navigation").hidden = pageId === "login";
   document.querySelectorAll("main").forEach((page) => page.hidden = page.id !== pageId);
-  polls.filter(({requiredPath}) => !requiredPath || canCall(requiredPath))
-    .forEach((poll) => runPoll(poll, pageController.signal));
+  pagePolls = polls.filter(({requiredPath}) => !requiredPath || canCall(requiredPath));
+  restartPolls();
 }
 
 function showPage() {
@@ -119,7 +133,7 @@ function showPage() {
 
 getElement("login-form").onsubmit = (event) => {
   event.preventDefault();
-  setToken(event.target.token.value);
+  setToken(event.target.token.value.trim());
   event.target.reset();
   showPage();
 };

@@ -4,6 +4,7 @@ const INSTRUMENT_PAGE_SIZE = 100;
 
 let instruments = [];
 let marketPhase = null;
+let unavailableEngines = [];
 
 function renderDayControl({day_number: dayNumber, phase}) {
   marketPhase = phase;
@@ -53,7 +54,8 @@ function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
   };
   return [
     symbol,
-    halted ? makeBadge("halted", "error") : makeStatusBadge(symbol) ?? makePhaseBadge(),
+    unavailableEngines.includes(engine) ? makeBadge("engine not answering", "error") :
+      halted ? makeBadge("halted", "error") : makeStatusBadge(symbol) ?? makePhaseBadge(),
     engine,
     ...prices,
     makeText([
@@ -66,11 +68,12 @@ function makeInstrumentRow({symbol, halted, engine, ...limits}, prices) {
   ];
 }
 
+const matchesFilter = ({symbol}) =>
+  symbol.toUpperCase().includes(getElement("instrument-filter").value.trim().toUpperCase());
+
 // Halted instruments come first.
 function renderInstruments() {
-  const filter = getElement("instrument-filter").value.toUpperCase();
-  const matches = instruments.filter(({symbol}) => symbol.toUpperCase().includes(filter))
-    .sort((left, right) => right.halted - left.halted);
+  const matches = instruments.filter(matchesFilter).sort((left, right) => right.halted - left.halted);
   const shown = selectPageRows("instruments", matches, INSTRUMENT_PAGE_SIZE, renderInstruments);
   renderInto("instrument-count", makeText(`${shown.length} of ${formatCount(instruments.length)}`));
   const columns = ["tick_size", "lower_band", "upper_band"].map(
@@ -81,7 +84,11 @@ function renderInstruments() {
     rows, "No instruments"));
 }
 
-getElement("instrument-filter").oninput = renderInstruments;
+getElement("instrument-filter").oninput = () => {
+  ["instruments", "prices"].forEach((id) => pageIndexes.delete(id));
+  renderInstruments();
+  renderPrices();
+};
 
 const MARKET_POLLS = [
   TRADING_STATUS_POLL,

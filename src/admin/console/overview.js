@@ -137,7 +137,8 @@ function renderGroups(nodes) {
 
 function renderHealth(nodes) {
   const names = nodes.filter((node) => !node.healthy).map((node) => node.name);
-  const suffix = names.length > 0 && names.length <= MAX_NAMED_NODES ? `; not ${names.join(", ")}` : "";
+  const omission = names.length > MAX_NAMED_NODES ? ` and ${names.length - MAX_NAMED_NODES} more` : "";
+  const suffix = names.length > 0 ? `; not ${names.slice(0, MAX_NAMED_NODES).join(", ")}${omission}` : "";
   renderInto("health", makeBadge(
     `${nodes.length - names.length} of ${nodes.length} nodes healthy${suffix}`,
     names.length === 0 ? "ok" : "error"));

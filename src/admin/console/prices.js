@@ -13,9 +13,7 @@ function makeSymbolButton(symbol) {
 }
 
 function renderPrices() {
-  const filter = getElement("instrument-filter").value.toUpperCase();
-  const shown = selectPageRows("prices", prices.filter(({symbol}) => symbol.toUpperCase().includes(filter)),
-    PRICE_PAGE_SIZE, renderPrices);
+  const shown = selectPageRows("prices", prices.filter(matchesFilter), PRICE_PAGE_SIZE, renderPrices);
   renderInto("price-count", makeText(`${shown.length} of ${formatCount(prices.length)}`));
   const [bids, offers, lasts] = ["bid", "offer", "last"].map(
     (name) => formatAmountColumn(shown.map((row) => row[name])));
@@ -62,16 +60,18 @@ const PRICE_POLLS = [
     fetchData: () => fetchQuery("market/prices", {partial: true}),
     renderData: (reply) => {
       prices = reply.prices;
+      unavailableEngines = reply.unavailable_engines ?? [];
       renderInto("price-gaps", makeText(
         reply.unavailable_engines ? `no answer from engine ${reply.unavailable_engines.join(", ")}` : "", "error"));
-      depthSymbol === null && prices.length > 0 ? selectDepthSymbol(prices[0].symbol) : renderPrices();
+      const listedSymbols = new Set(instruments.map(({symbol}) => symbol));
+      const firstSymbol = prices.find(({symbol}) => listedSymbols.has(symbol))?.symbol;
+      !listedSymbols.has(depthSymbol) && firstSymbol ? selectDepthSymbol(firstSymbol) : renderPrices();
     },
     renderUnknownId: () => renderInto("prices", makeTable([], [], "The feed is disabled")),
   },
   DEPTH_POLL,
 ];
 
-getElement("instrument-filter").addEventListener("input", renderPrices);
 getElement("prices").onclick = ({target}) => target.dataset.symbol && selectDepthSymbol(target.dataset.symbol);
 const renderBreakControl = () => renderInto("break-control", makeActionButton("Break a trade", {
   path: "trades/break",

@@ -1,4 +1,5 @@
 #include "admin/api/handlers.h"
+#include "admin/event_json.h"
 #include "admin/queries/account_usage.h"
 #include "core/decimal.h"
 
@@ -49,6 +50,7 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
          {"kill_pending", bool{row.ledger->is_kill_pending}},
          {"gateway", describe_gateway(row.ledger->owner)},
          {"firm", trim_text(firm.name)},
+         {"firm_state", describe_firm(firm)["state"]},
          {"available", row.reserved ? Json(format_money(row.balance - row.get_use())) : Json()},
          {"mode", get_mode_name(row.ledger->limits.exposure_mode)},
          {"warning", firm.is_near_limit(row.get_use(), row.balance)}});
