@@ -38,18 +38,44 @@ bool ActionTimes::is_superseded(const AdminRequest& request, LogTime issue_time)
     settings.push_back({.type = kMarketOpenType});
   }
   return !is_kill(request.event) && std::ranges::any_of(settings, [&](const Setting& setting) {
-    const auto entry = times_.find(setting);
-    return issue_time <= (entry == times_.end() ? dropped_time_ : entry->second);
+    return is_changed_since(setting, issue_time);
   });
+}
+
+bool ActionTimes::precedes_subject(const AdminRequest& request, LogTime issue_time) const {
+  std::optional<Setting> setting = find_creation(request.event);
+  if (!setting || is_kill(request.event) || list_settings(request).empty()) {
+    return false;
+  }
+  if (request.event.type == kInstrumentChanged &&
+      request.instrument_change == InstrumentChange::kAdd) {
+    setting->field = to_underlying(InstrumentChange::kDelist);
+  }
+  return is_changed_since(*setting, issue_time);
+}
+
+bool ActionTimes::is_changed_since(const Setting& setting, LogTime issue_time) const {
+  const auto entry = times_.find(setting);
+  return issue_time <= (entry == times_.end() ? dropped_time_ : entry->second);
+}
+
+LogTime ActionTimes::find_latest_issue_time(LogTime issue_time, LogTime now,
+                                            Duration uncertainty) const {
+  return clock_.find_latest_time(std::min(issue_time, now - uncertainty) + uncertainty);
+}
+
+void ActionTimes::record_creation(const StreamEvent& event, LogTime issue_time, LogTime entry_time,
+                                  Duration uncertainty) {
+  if (const std::optional<Setting> creation = find_creation(event)) {
+    set_time(*creation, find_latest_issue_time(issue_time, read_clock(entry_time), uncertainty));
+  }
 }
 
 void ActionTimes::record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
                                 Duration uncertainty) {
   const LogTime now = read_clock(entry_time);
   const LogTime time =
-      is_kill(request.event)
-          ? now
-          : clock_.find_latest_time(std::min(issue_time, now - uncertainty) + uncertainty);
+      is_kill(request.event) ? now : find_latest_issue_time(issue_time, now, uncertainty);
   for (const Setting& setting : list_settings(request)) {
     set_time(setting, time);
   }
@@ -91,6 +117,40 @@ void ActionTimes::load_state(Bytes& checkpoint) {
   for (const auto& [setting, time] : times_) {
     settings_by_time_.emplace(time, setting);
   }
+}
+
+std::optional<ActionTimes::Setting> ActionTimes::find_creation(const StreamEvent& event) {
+  AccountId account_id = event.account_id;
+  Symbol symbol{};
+  if (event.type == kNextBalanceSet) {
+    account_id = event.get_body<AccountAmount>().account_id;
+  } else if (event.type == kEngineSetChanged) {
+    account_id = event.get_body<EngineSetChange>().account_id;
+  } else if (event.type == kPositionLimitSet) {
+    account_id = event.get_body<PositionLimit>().account_id;
+  } else if (event.type == kInstrumentChanged) {
+    symbol = event.get_body<Instrument>().symbol;
+  } else if (event.type == kInstrumentLimitsSet) {
+    symbol = event.get_body<InstrumentLimits>().symbol;
+  } else if (event.type == kTradingAction || event.type == kTradingRulesChanged) {
+    symbol = event.get_body<TradingScope>().symbol;
+  } else if (event.type == kCredentialChanged) {
+    return Setting{.subject = pack_name(event.get_body<Credential>().username), .type = event.type};
+  } else if (event.type == kFirmChanged) {
+    const FirmName name = event.get_body<FirmChange>().firm.name;
+    return Setting{.subject = XXH3_64bits(name.data(), name.size()),
+                   .type = event.type,
+                   .field = to_underlying(FirmAction::kCreate)};
+  }
+  if (symbol != Symbol{}) {
+    return Setting{.subject = pack_name(symbol),
+                   .type = kInstrumentChanged,
+                   .field = to_underlying(InstrumentChange::kAdd)};
+  }
+  if (account_id != kNoAccount) {
+    return Setting{.subject = to_underlying(account_id), .type = kAccountCreated};
+  }
+  return std::nullopt;
 }
 
 std::vector<ActionTimes::Setting> ActionTimes::list_settings(const AdminRequest& request) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -28,6 +29,13 @@ class ActionTimes {
   void on_view_started(const ViewGap& gap);
   /// Is false for a kill, and for a request that changes no setting.
   [[nodiscard]] bool is_superseded(const AdminRequest& request, LogTime issue_time) const;
+  /// Returns whether the account, firm, login or instrument whose setting `request` changes was
+  /// created by an action that was issued later. For an instrument's addition, whether its symbol
+  /// was delisted by one.
+  [[nodiscard]] bool precedes_subject(const AdminRequest& request, LogTime issue_time) const;
+  /// As record_action, for the `event` that has created an account, a firm or a login.
+  void record_creation(const StreamEvent& event, LogTime issue_time, LogTime entry_time,
+                       Duration uncertainty);
   /// `request` has applied, and was issued at most `uncertainty` after `issue_time`. A kill counts
   /// as issued now, so it supersedes all that are in flight.
   void record_action(const AdminRequest& request, LogTime issue_time, LogTime entry_time,
@@ -56,6 +64,11 @@ class ActionTimes {
   static constexpr EventType kMarketOpenType = EventType::kFilledReset;
 
   [[nodiscard]] static std::vector<Setting> list_settings(const AdminRequest& request);
+  /// Returns the entry for the creation of the subject of `event`, if it has a subject.
+  [[nodiscard]] static std::optional<Setting> find_creation(const StreamEvent& event);
+  [[nodiscard]] bool is_changed_since(const Setting& setting, LogTime issue_time) const;
+  [[nodiscard]] LogTime find_latest_issue_time(LogTime issue_time, LogTime now,
+                                               Duration uncertainty) const;
   void set_time(const Setting& setting, LogTime time);
 
   unsigned generation_;

@@ -5,6 +5,7 @@
 #include "sequencer/admin_validation.h"
 #include "sequencer/risk_validation.h"
 #include "wire/event_definitions.h"
+#include "wire/last_unbinding.h"
 #include "wire/setting_link.h"
 
 namespace kestrel {
@@ -82,8 +83,11 @@ void AdminActions::commit_removal(CompletedRequest& request, const StreamEvent& 
   new_ids.resize(old_ids.size(), kNoAccount);
   for (auto index = static_cast<std::uint16_t>(old_ids.size()); index-- > 0;) {
     if (new_ids[index] != old_ids[index]) {
-      commit_event(request, make_event(kAccountBound, kNoAccount,
-                                       AccountBinding{username, index, new_ids[index]}));
+      LastUnbinding body{{username, index, new_ids[index]}};
+      if (is_deletion && index == 0 && state_.get_rule_version() >= RuleVersion::kRelease041) {
+        body.firm_id = state_.find_ledger(old_ids.front())->firm_id;
+      }
+      commit_event(request, make_event(kAccountBound, kNoAccount, body));
     }
   }
 }
@@ -247,7 +251,9 @@ void AdminActions::assign_linked_accounts(const StreamEvent& event) {
   const auto assignment = event.get_body<FirmAssignment>();
   if (assignment.firm_id != state_.find_ledger(event.account_id)->firm_id) {
     for (const AccountId account_id : list_linked_accounts(event.account_id, state_)) {
-      state_.publish_event(make_event(kFirmAssigned, account_id, assignment));
+      StreamEvent linked_event = make_event(kFirmAssigned, account_id, assignment);
+      state_.publish_events({&linked_event, 1});
+      withdrawals_.on_event_published(linked_event);
     }
   }
 }
@@ -341,6 +347,7 @@ void AdminActions::publish_and_forward(CompletedRequest& request, StreamEvent& e
   if (is_control(event)) {
     withdrawals_.on_control(event);
   }
+  withdrawals_.on_event_published(event);
 }
 
 void AdminActions::on_kill_published(const StreamEvent& event) {

@@ -30,6 +30,13 @@ bool is_setting_step(const AdminRequest& request, const ImportStep& step,
          (step.event.account_id == kNoAccount || state.find_ledger(step.event.account_id));
 }
 
+/// An instrument's addition and an operator's creation are recorded as settings instead.
+bool is_creation(const AdminRequest& request) {
+  return request.event.type == EventType::kAccountCreated ||
+         is_firm_action(request.event, FirmAction::kCreate) ||
+         (request.event.type == EventType::kCredentialChanged && request.is_new_login);
+}
+
 /// Returns the single action that has the effect of `step`.
 AdminRequest make_setting_request(const AdminRequest& request, const ImportStep& step) {
   return {.kept_fields = request.kept_fields, .event = step.event};
@@ -229,8 +236,7 @@ void AdminProcessor::check_part(std::size_t index) {
   const auto step = active_->dry_run->try_request(active_->batch[index], index);
   if (!step) {
     complete_active_request(step.error(), index);
-  } else if (active_->issue_time &&
-             action_times_.is_superseded(active_->batch[index], *active_->issue_time)) {
+  } else if (is_superseded(active_->batch[index])) {
     complete_active_request(kSuperseded, index);
   } else if (index + 1 == active_->batch.size()) {
     begin_phase(&AdminProcessor::apply_part);
@@ -244,7 +250,7 @@ void AdminProcessor::apply_part(std::size_t index) {
     KESTREL_ASSERT(!active_->dry_run, "the dry run missed status {}", event.error());
     return complete_active_request(event.error());
   }
-  if (active_->issue_time && action_times_.is_superseded(active_->batch[0], *active_->issue_time)) {
+  if (is_superseded(active_->batch[0])) {
     return complete_active_request(kSuperseded);
   }
   if (event->type == EventType::kWithdrawal) {
@@ -270,6 +276,9 @@ void AdminProcessor::apply_part(std::size_t index) {
   }
   actions_.commit_event(active_->outcome, *event, is_new_account(event->account_id),
                         !request.is_new_login && request.request_hour != CyclicHour{});
+  if (is_creation(request)) {
+    record_creation(*event);
+  }
   if (index + 1 == active_->batch.size()) {
     complete_active_request(kOk);
   }
@@ -281,8 +290,7 @@ void AdminProcessor::check_import_part(std::size_t index) {
   if (const auto step = active_->dry_run->try_request(request, index); !step) {
     report_import_finding(index, step.error());
   } else if (active_->issue_time && is_setting_step(request, *step, state_) &&
-             action_times_.is_superseded(make_setting_request(request, *step),
-                                         *active_->issue_time)) {
+             is_superseded(make_setting_request(request, *step))) {
     report_import_finding(index, kSuperseded);
   } else if (step->is_change) {
     report_import_finding(index, kOk, step->is_creation);
@@ -321,6 +329,9 @@ void AdminProcessor::apply_import_part(std::size_t index) {
   // An equal value may be that of an action which an engine has yet to apply.
   if (step->is_change || (active_->has_unconfirmed_commands && !is_new)) {
     actions_.commit_import_step(active_->outcome, *step, is_new);
+  }
+  if (step->is_creation) {
+    record_creation(step->event);
   }
   if (active_->issue_time && !is_new && is_setting_step(request, *step, state_)) {
     action_times_.record_action(make_setting_request(request, *step), *active_->issue_time,
@@ -437,6 +448,36 @@ RequestStatus AdminProcessor::check_admission() const {
     return kUnavailable;
   }
   return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);
+}
+
+bool AdminProcessor::is_superseded(const AdminRequest& request) const {
+  if (!active_->issue_time) {
+    return false;
+  }
+  const LogTime issue_time = *active_->issue_time;
+  if (state_.get_rule_version() < RuleVersion::kRelease041) {
+    return action_times_.is_superseded(request, issue_time);
+  }
+  // An import assigns each account itself.
+  const bool moves_linked_accounts = request.event.type == EventType::kFirmAssigned &&
+                                     active_->batch[0].import_mode == ImportMode::kNone;
+  const auto is_superseded_for = [&](AccountId account_id) {
+    AdminRequest account_request = request;
+    account_request.event.account_id = account_id;
+    return action_times_.is_superseded(account_request, issue_time) ||
+           action_times_.precedes_subject(account_request, issue_time);
+  };
+  return is_superseded_for(request.event.account_id) ||
+         (moves_linked_accounts &&
+          std::ranges::any_of(list_linked_accounts(request.event.account_id, state_),
+                              is_superseded_for));
+}
+
+void AdminProcessor::record_creation(const StreamEvent& event) {
+  if (state_.get_rule_version() >= RuleVersion::kRelease041) {
+    action_times_.record_creation(event, active_->issue_time.value_or(LogTime::max()),
+                                  active_->time.log, active_->uncertainty);
+  }
 }
 
 void AdminProcessor::record_ordered_action() {

@@ -98,6 +98,9 @@ class AdminProcessor {
   void admit_request();
   [[nodiscard]] bool answer_duplicate(NodeId peer, const CompletedRequest& request);
   [[nodiscard]] RequestStatus check_admission() const;
+  /// `request` is the active one, or has the effect of one of its parts.
+  [[nodiscard]] bool is_superseded(const AdminRequest& request) const;
+  void record_creation(const StreamEvent& event);
   void record_ordered_action();
   void begin_withdrawal(const StreamEvent& event);
   void begin_break(const StreamEvent& event);

@@ -14,7 +14,8 @@ Genesis make_accountless_genesis(const ExchangeState& state) {
                   .instruments = {instruments.begin(), instruments.end()},
                   .market = state.get_market(),
                   .firms = {firms.begin(), firms.end()},
-                  .engine_count = state.get_market().engine_count};
+                  .engine_count = state.get_market().engine_count,
+                  .rule_version = state.get_rule_version()};
   if (!state.supports_net_mode()) {
     genesis.first_counted_generation.reset();
   }

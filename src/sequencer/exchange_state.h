@@ -68,6 +68,9 @@ class ExchangeState {
   }
   [[nodiscard]] MarketState get_market() const { return reference_data_.get_market_state(); }
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
+  /// That of the log entry that is being applied. It is in no checkpoint section.
+  [[nodiscard]] RuleVersion get_rule_version() const { return rule_version_; }
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
   [[nodiscard]] std::uint8_t get_generation() const { return genesis_.generation; }
   /// Net exposure compares the engines' counters with the ledgers' positions. In a generation that
   /// was converted from checkpoint format 1, each group has counted from a different trade.
@@ -93,6 +96,7 @@ class ExchangeState {
   void copy_login(const ExchangeState& source, const Username& username);
 
   const Genesis& genesis_;
+  RuleVersion rule_version_ = genesis_.rule_version;
   EventSink sink_;
   Sequence last_sequence_;
   LedgerStore ledgers_;

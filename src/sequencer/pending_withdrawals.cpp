@@ -41,6 +41,11 @@ bool PendingWithdrawals::try_forward(const PendingWithdrawal& withdrawal,
       (ledger.epoch != decision.epoch && ledger.last_sequence != withdrawal.request_sequence)) {
     return false;
   }
+  // A forward renews `request_sequence`, but does not authorize the requester again.
+  if (state_.get_rule_version() >= RuleVersion::kRelease041 &&
+      withdrawal.control_sequence > withdrawal.request_sequence) {
+    return false;
+  }
   const auto get_rank = [&](NodeId gateway) {
     return std::pair{gateway <= withdrawal.gateway, gateway};
   };
@@ -98,6 +103,13 @@ void PendingWithdrawals::on_control(const StreamEvent& control) {
     if (control.account_id == kNoAccount || control.account_id == withdrawal.event.account_id) {
       withdrawal.control_sequence = control.sequence;
     }
+  }
+}
+
+void PendingWithdrawals::on_event_published(const StreamEvent& event) {
+  if ((event.type == EventType::kFirmAssigned || event.type == EventType::kOperatorChanged) &&
+      state_.get_rule_version() >= RuleVersion::kRelease041) {
+    on_control(event);
   }
 }
 

@@ -33,6 +33,9 @@ class PendingWithdrawals {
                                                              const WithdrawalDecision& decision);
   /// `control` concerns its account, or all accounts if it has none.
   void on_control(const StreamEvent& control);
+  /// Treats `event` as a control if it can end a requester's authority over an account. The
+  /// withdrawal then gets kUnavailable, and its retry is authorized again.
+  void on_event_published(const StreamEvent& event);
   void on_channel_closed(NodeId peer);
 
   /// Returns null if there is none.

@@ -49,6 +49,7 @@ void Sequencer::set_rule_version(RuleVersion version) {
     }
   }
   rule_version_ = version;
+  state_.set_rule_version(version);
 }
 
 // Earlier engines kept no symbols, which the feed needs. Sequence 0 needs no confirmation.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "wire/event_definitions.h"
+#include "wire/last_unbinding.h"
 
 namespace kestrel {
 namespace {
@@ -100,6 +101,9 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     }
     case EventType::kAccountBound:
       bind_account(event.get_body<AccountBinding>());
+      if (const auto last = event.get_body<LastUnbinding>(); last.firm_id != kDefaultFirm) {
+        logins_[last.binding.username].firm_id = last.firm_id;
+      }
       break;
     case EventType::kMarketChanged:
       set_market_state(event.get_body<MarketState>());
