@@ -75,7 +75,6 @@ class ClusterAccess {
   [[nodiscard]] const Deployment& get_initial_deployment() const { return initial_deployment_; }
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
   [[nodiscard]] StreamEndCache& get_stream_end_cache() { return stream_end_cache_; }
-  [[nodiscard]] FirmMemberCache& get_firm_member_cache() { return firm_member_cache_; }
   [[nodiscard]] FirmDirectory& get_firm_directory() { return firm_directory_; }
   [[nodiscard]] DayIndex& get_day_index() { return day_index_; }
 
@@ -86,7 +85,6 @@ class ClusterAccess {
   EventLoop& loop_;
   AdminNode& node_;
   StreamEndCache stream_end_cache_;
-  FirmMemberCache firm_member_cache_;
   FirmDirectory firm_directory_;
   DayIndex day_index_{genesis_};
 

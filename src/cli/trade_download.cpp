@@ -2,8 +2,11 @@
 
 #include <sys/file.h>
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <deque>
 #include <future>
+#include <ranges>
 #include <thread>
 
 #include "admin/client/progress_reporter.h"
@@ -47,6 +50,16 @@ class ExportOutput {
     return parse_row_sequence(resume_row_);
   }
   [[nodiscard]] const std::string& get_resume_row() const { return resume_row_; }
+
+  [[nodiscard]] std::string get_resume_account() const {
+    if (!is_csv_) {
+      const Json row = Json::parse(resume_row_, nullptr, false);
+      return row.contains("account_id") ? format_json(row["account_id"]) : "";
+    }
+    std::vector<std::string> cells;
+    boost::split(cells, resume_row_, boost::is_any_of(","));
+    return cells.size() > 2 ? cells[2] : "";
+  }
 
   Result<> write_page(std::string_view page) {
     if (is_csv_ && std::exchange(has_header_, true) && page.starts_with(kTradeCsvHeader)) {
@@ -158,6 +171,23 @@ Result<> clamp_checkpoint(ApiClient& client, const Endpoint& endpoint, Json& sav
   return {};
 }
 
+const Endpoint& get_endpoint(std::string_view command) {
+  const auto endpoints =
+      get_endpoint_groups() | std::views::transform(&EndpointGroup::endpoints) | std::views::join;
+  return *std::ranges::find(endpoints, command, &Endpoint::get_command);
+}
+
+/// Returns whether the caller is a firm's operator, and the firm does not have `account`.
+Result<bool> is_foreign_account(ApiClient& client, const std::string& account) {
+  const auto caller = client.call_endpoint(get_endpoint("operator show"), Json::object());
+  KESTREL_RETURN_IF_ERROR(caller);
+  if (caller->status != 200 || Json::parse(caller->body).at("firm").is_null()) {
+    return false;
+  }
+  return client.call_endpoint(get_endpoint("account balance"), {{"account_id", account}})
+      .map([](const HttpResponse& reply) { return reply.status == kUnknownAccount.http_status; });
+}
+
 /// Continues after the file's last row, if the journal has that row. Its time and match number tell
 /// it apart from the row of any other history. If retention has removed the row, or the start of an
 /// export without rows, continues at `checkpoint`.
@@ -172,6 +202,7 @@ Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const Export
   row_values.erase("follow");
   if (sequence) {
     row_values.erase("account_id");
+    row_values.erase("firm");
     row_values.update({{"after", *sequence - 1}, {"through", *sequence}});
   }
   const auto response = client.call_endpoint(endpoint, row_values);
@@ -185,14 +216,24 @@ Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const Export
   if (!sequence) {
     return {};
   }
-  if (!page->rows.ends_with(output.get_resume_row())) {
+  values.update({{"after", *sequence}, {"position", page->position}});
+  if (page->rows.ends_with(output.get_resume_row())) {
+    return {};
+  }
+  const Result<bool> is_hidden = is_foreign_account(client, output.get_resume_account());
+  KESTREL_RETURN_IF_ERROR(is_hidden);
+  if (!*is_hidden) {
     return make_error(
         "the trade journal does not contain the file's last row, with sequence {}: the cluster was "
         "restored from a backup or voided that trade, or the file is another cluster's; export to "
         "a new file",
         *sequence);
   }
-  values.update({{"after", *sequence}, {"position", page->position}});
+  // The row's account has left the firm, so only the checkpoint can identify the history.
+  if (saved_values) {
+    KESTREL_RETURN_IF_ERROR(clamp_checkpoint(client, endpoint, *saved_values));
+    values.update(*saved_values);
+  }
   return {};
 }
 

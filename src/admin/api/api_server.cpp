@@ -70,8 +70,9 @@ ApiResult<Json> read_action_values(const Endpoint& endpoint, const ReceivedReque
   auto values = endpoint.kind == EndpointKind::kUpload ? read_query_values(request)
                                                        : read_body_values(request);
   // The caller must choose a transfer's id: with a generated one, its retry would apply again.
-  const bool is_transfer =
-      has_handler(endpoint, deposit_amount) || has_handler(endpoint, withdraw_amount);
+  const bool is_transfer = has_handler(endpoint, deposit_amount) ||
+                           has_handler(endpoint, withdraw_amount) ||
+                           has_handler(endpoint, move_credit);
   if (values && !is_transfer) {
     values->emplace("request_id", generate_request_id());
   }
@@ -238,7 +239,12 @@ HttpResponse ApiServer::serve_query(const Endpoint& endpoint, const ReceivedRequ
   auto call = authenticate_request(endpoint, request).and_then([&](const Caller& caller) {
     return make_call(endpoint, caller, read_query_values(request), request);
   });
-  const auto serve_with = [&](auto handler) { return make_response(call.and_then(handler)); };
+  const auto serve_with = [&](auto handler) {
+    auto result = call.and_then(handler);
+    // The account or login can have left the caller's firm before the handler read it.
+    const ApiResult<> access = result ? restrict_query_to_firm(endpoint, *call) : ApiResult<>{};
+    return access ? make_response(std::move(result)) : make_response(access.error());
+  };
   return std::visit(serve_with, endpoint.handler);
 }
 

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "admin/queries/account_usage.h"
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
 
@@ -26,64 +27,105 @@ ApiResult<FirmMembers::Pointer> FirmMembers::fetch(Call& call) {
   }
   const auto copy = fetch_firm_ledgers(call);
   KESTREL_RETURN_IF_ERROR(copy);
-  auto members = std::make_shared<FirmMembers>(copy->first_sequence);
+  auto members = std::make_shared<FirmMembers>();
   for (const AccountLedger& ledger : copy->ledgers) {
     members->account_ids.insert(ledger.account_id);
   }
   return members;
 }
 
-ApiResult<FirmMembers::Pointer> FirmMemberCache::fetch_for_page(Call& call, SequenceRange range,
-                                                                EventSpan events,
-                                                                bool is_first_page) {
-  const auto& firm_name = call.get_value<FirmName>("firm");
-  std::unique_lock lock{mutex_};
-  if (const auto position = entries_.find(firm_name);
-      position != entries_.end() && !is_first_page && position->second.sequence >= range.after) {
-    Entry& entry = position->second;
-    if (std::ranges::none_of(events, [&](const StreamEvent& event) {
-          return event.sequence > entry.sequence && (event.type == EventType::kAccountCreated ||
-                                                     event.type == EventType::kFirmAssigned);
-        })) {
-      entry.sequence = std::max(entry.sequence, range.last);
-      return entry.members;
+ApiResult<std::set<Username>> list_foreign_logins(
+    Call& call, const std::map<Username, AccountId>& account_ids) {
+  const Caller& caller = call.get_caller();
+  std::set<Username> usernames;
+  if (!caller.has_firm() || account_ids.empty()) {
+    return usernames;
+  }
+  std::map<Username, AccountId> other_account_ids;  // Of the logins that no longer have theirs.
+  const auto sequence = call.visit_reference_data([&](const ReferenceData& data) {
+    for (const auto& [username, account_id] : account_ids) {
+      const Login* const login = data.find_login(username);
+      if (login == nullptr || (login->account_ids.empty() && login->firm_id != caller.firm_id)) {
+        usernames.insert(username);
+      } else if (!login->account_ids.empty() &&
+                 std::ranges::count(login->account_ids, account_id) == 0) {
+        other_account_ids.emplace(username, login->account_ids.front());
+      }
+    }
+  });
+  KESTREL_RETURN_IF_ERROR(sequence);
+  for (const auto& [username, account_id] : other_account_ids) {
+    const auto snapshot = call.get_reader().fetch_ledger(account_id, *sequence);
+    KESTREL_RETURN_IF_ERROR(snapshot);
+    if (snapshot->ledger.firm_id != caller.firm_id) {
+      usernames.insert(username);
     }
   }
-  lock.unlock();
-  auto members = FirmMembers::fetch(call);
-  KESTREL_RETURN_IF_ERROR(members);
-  lock.lock();
-  if (Entry& entry = entries_[firm_name]; (*members)->sequence >= entry.sequence) {
-    entry = {*members, (*members)->sequence};
-  }
-  return members;
+  return usernames;
 }
 
 ApiResult<std::vector<AccountId>> FirmDirectory::list_accounts(Call& call, FirmId firm_id,
-                                                               Sequence min_sequence) {
+                                                               Sequence min_sequence,
+                                                               std::uint64_t max_event_count) {
   constexpr Duration kLockTimeout = 3s;
-  constexpr Duration kMaxPause = 250ms;
   const std::unique_lock lock{mutex_, kLockTimeout};
   if (!lock) {
     return make_api_error(kUnavailable, "no account service has sent the firms' accounts");
   }
+  if (sequence_ && sequence_ < min_sequence && min_sequence <= *sequence_ + max_event_count) {
+    const auto result = call.get_reader().visit_range(
+        {*sequence_, min_sequence}, [this](EventSpan events) { apply_events(events); });
+    if (!result && result.error().kind.http_status != kNotRetained.http_status) {
+      return tl::unexpected{result.error()};
+    }
+  }
   if (sequence_ < min_sequence) {
-    std::this_thread::sleep_for(copy_time_ - read_clocks().monotonic);
-    const MonotonicTime start_time = read_clocks().monotonic;
-    const auto copy = fetch_all_ledgers(call);
-    KESTREL_RETURN_IF_ERROR(copy);
-    account_ids_.clear();
-    for (const AccountLedger& ledger : copy->ledgers) {
-      account_ids_[ledger.firm_id].push_back(ledger.account_id);
+    KESTREL_RETURN_IF_ERROR(copy_ledgers(call));
+  }
+  if (account_ids_.empty()) {
+    for (const auto& [account_id, id] : firm_ids_) {
+      account_ids_[id].push_back(account_id);
     }
     for (auto& [id, account_ids] : account_ids_) {
       std::ranges::sort(account_ids);
     }
-    sequence_ = copy->first_sequence;
-    const MonotonicTime end_time = read_clocks().monotonic;
-    copy_time_ = end_time + std::min(4 * (end_time - start_time), kMaxPause);
   }
   return account_ids_[firm_id];
+}
+
+void FirmDirectory::add_events(SequenceRange range, EventSpan events) {
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  if (lock && sequence_ >= range.after && sequence_ < range.last) {
+    apply_events(get_events_after(events, *sequence_));
+  }
+}
+
+void FirmDirectory::apply_events(EventSpan events) {
+  for (const StreamEvent& event : events) {
+    if (event.type == EventType::kAccountCreated || event.type == EventType::kFirmAssigned) {
+      firm_ids_[event.account_id] = event.type == EventType::kAccountCreated
+                                        ? event.get_body<AccountOpening>().firm_id
+                                        : event.get_body<FirmAssignment>().firm_id;
+      account_ids_.clear();
+    }
+    sequence_ = event.sequence;
+  }
+}
+
+ApiResult<> FirmDirectory::copy_ledgers(Call& call) {
+  constexpr Duration kMaxPause = 250ms;
+  std::this_thread::sleep_for(copy_time_ - read_clocks().monotonic);
+  const MonotonicTime start_time = read_clocks().monotonic;
+  const auto copy = fetch_all_ledgers(call);
+  KESTREL_RETURN_IF_ERROR(copy);
+  for (const AccountLedger& ledger : copy->ledgers) {
+    firm_ids_[ledger.account_id] = ledger.firm_id;
+  }
+  account_ids_.clear();
+  sequence_ = copy->first_sequence;
+  const MonotonicTime end_time = read_clocks().monotonic;
+  copy_time_ = end_time + std::min(4 * (end_time - start_time), kMaxPause);
+  return {};
 }
 
 }  // namespace kestrel::admin

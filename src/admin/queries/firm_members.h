@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "admin/api/api_result.h"
 #include "stream/event_ring.h"
@@ -28,40 +30,38 @@ struct FirmMembers {
     return !login.account_ids.empty() && has_account(login.account_ids.front());
   }
 
-  Sequence sequence{};  // The set reflects at least the events through it.
   boost::unordered_flat_set<AccountId> account_ids;
 };
 
-/// Saves an export from copying all ledgers for each page. Thread-safe.
-class FirmMemberCache {
- public:
-  /// As FirmMembers::fetch, but the result only has to reflect the stream through the page `range`.
-  /// `events` is all of that range.
-  [[nodiscard]] ApiResult<FirmMembers::Pointer> fetch_for_page(Call& call, SequenceRange range,
-                                                               EventSpan events,
-                                                               bool is_first_page);
+/// `account_ids` has usernames, each with an account of the caller's firm that the login has used.
+/// Returns those that are another firm's, and none for an operator of the venue.
+[[nodiscard]] ApiResult<std::set<Username>> list_foreign_logins(
+    Call& call, const std::map<Username, AccountId>& account_ids);
 
- private:
-  struct Entry {
-    FirmMembers::Pointer members;
-    Sequence sequence{};  // No membership has changed between `members` and it.
-  };
-
-  std::mutex mutex_;
-  std::map<FirmName, Entry> entries_;
-};
-
-/// The accounts of every firm, from a copy of the ledgers that all order queries share. So any
-/// number of drop copies load the account services for at most a fifth of the time. Thread-safe.
+/// The accounts of every firm, which all exports and order queries share. It follows the stream
+/// over short distances, and otherwise copies the ledgers. So any number of drop copies load the
+/// account services for at most a fifth of the time. Thread-safe.
 class FirmDirectory {
  public:
-  /// Returns the firm's ascending accounts at `min_sequence` or a later one.
-  [[nodiscard]] ApiResult<std::vector<AccountId>> list_accounts(Call& call, FirmId firm_id,
-                                                                Sequence min_sequence);
+  /// Exceeds what a busy stream adds during a copy, so that an export needs no copy for each page.
+  static constexpr std::uint64_t kMaxEventCount = 262'144;
+
+  /// Returns the firm's ascending accounts at `min_sequence` or a later one, which must exist.
+  /// Reads at most `max_event_count` events to avoid a copy.
+  [[nodiscard]] ApiResult<std::vector<AccountId>> list_accounts(
+      Call& call, FirmId firm_id, Sequence min_sequence,
+      std::uint64_t max_event_count = kMaxEventCount);
+  /// `events` is all of `range`. They save a later call from reading them.
+  void add_events(SequenceRange range, EventSpan events);
 
  private:
-  std::timed_mutex mutex_;  // Held during a copy.
-  std::map<FirmId, std::vector<AccountId>> account_ids_;
+  /// `events` follow `sequence_`.
+  void apply_events(EventSpan events);
+  [[nodiscard]] ApiResult<> copy_ledgers(Call& call);
+
+  std::timed_mutex mutex_;  // Held during a read or a copy.
+  boost::unordered_flat_map<AccountId, FirmId> firm_ids_;
+  std::map<FirmId, std::vector<AccountId>> account_ids_;  // Empty if `firm_ids_` has changed.
   std::optional<Sequence> sequence_;
   MonotonicTime copy_time_;  // The earliest for the next copy.
 };

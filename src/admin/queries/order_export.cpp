@@ -29,8 +29,7 @@ struct EngineCursor {
 struct ExportCursor {
   std::uint8_t generation = 0;
   std::uint32_t day_number = 0;
-  /// The stream had reached it after the last indexes were read, so it has every account of the
-  /// entries through them.
+  /// The stream had reached it after the last indexes were read. Only a node of 0.4.0 uses it.
   Sequence sequence{};
   std::vector<EngineCursor> engines;
 };
@@ -83,7 +82,7 @@ class OrderExport {
   /// Returns the text of a row of the type `gap`, or an error without `allow_gaps`.
   ApiResult<std::string> admit_gap(const std::string& description) const;
   ApiResult<> skip_gap(std::size_t engine_index, RecordPage& page);
-  void merge_pages(const std::vector<std::optional<EventPage>>& pages);
+  void merge_pages(const std::vector<std::optional<EventPage>>& pages, const EventFilter& filter);
 
   [[nodiscard]] EngineRecord get_record(std::size_t engine_index) const {
     return {*deployment_, static_cast<EngineId>(engine_index),
@@ -113,9 +112,8 @@ ApiResult<OrderPage> OrderExport::read_page() {
   if (!cursor_text || std::ranges::any_of(cursor_.engines, &EngineCursor::has_entries)) {
     const auto sequence = call_.begin_read();
     KESTREL_RETURN_IF_ERROR(sequence);
-    cursor_.sequence =
-        !cursor_text || is_following_ ? *sequence : std::min(cursor_.sequence, *sequence);
-    const auto account_ids = select_accounts(call_, cursor_.sequence);
+    cursor_.sequence = *sequence;
+    const auto account_ids = select_accounts(call_, *sequence);
     KESTREL_RETURN_IF_ERROR(account_ids);
     KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
       formatter_.emplace(format_, data.get_instruments(), cursor_.generation);
@@ -133,12 +131,20 @@ ApiResult<OrderPage> OrderExport::read_page() {
     }
     auto pages = fetch_pages(*account_ids);
     KESTREL_RETURN_IF_ERROR(pages);
+    std::vector<std::span<const OrderEvent>> event_lists;
     for (std::size_t index = 0; index < pages->size(); ++index) {
-      if (auto& page = (*pages)[index]; page && page->header.status == PageStatus::kMissing) {
+      auto& page = (*pages)[index];
+      if (page && page->header.status == PageStatus::kMissing) {
         KESTREL_RETURN_IF_ERROR(skip_gap(index, page->header));
       }
+      if (page) {
+        event_lists.emplace_back(page->rows);
+      }
     }
-    merge_pages(*pages);
+    // An edited cursor's indexes can include entries from after `sequence`.
+    const auto filter = EventFilter::fetch(call_, event_lists);
+    KESTREL_RETURN_IF_ERROR(filter);
+    merge_pages(*pages, *filter);
   }
   const bool has_entries = std::ranges::any_of(cursor_.engines, &EngineCursor::has_entries);
   const bool has_ended = is_following_
@@ -274,7 +280,8 @@ ApiResult<> OrderExport::skip_gap(std::size_t engine_index, RecordPage& page) {
   return {};
 }
 
-void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages) {
+void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages,
+                              const EventFilter& filter) {
   // No later page has an event before this.
   std::pair frontier{WallTime::max(), pages.size()};
   for (std::size_t index = 0; index < pages.size(); ++index) {
@@ -306,7 +313,9 @@ void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages
   constexpr std::size_t kUsualRowSize = 160;
   rows_.reserve(rows.size() * kUsualRowSize);
   for (const auto& [event, engine_index] : rows) {
-    formatter_->append_event(engine_index, *event, rows_);
+    if (filter.is_visible(*event)) {
+      formatter_->append_event(engine_index, *event, rows_);
+    }
   }
 }
 

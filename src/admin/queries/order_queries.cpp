@@ -1,5 +1,7 @@
 #include "admin/queries/order_queries.h"
 
+#include <ranges>
+
 #include "admin/queries/engine_record.h"
 #include "admin/queries/firm_members.h"
 #include "admin/queries/order_formatter.h"
@@ -93,7 +95,40 @@ ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call,
   if (*firm_id == kAllFirms) {
     return std::nullopt;
   }
-  return call.get_cluster().get_firm_directory().list_accounts(call, *firm_id, min_sequence);
+  // A drop copy follows all day, so it must not have this node read a busy stream.
+  constexpr std::uint64_t kMaxFollowedEventCount = 8192;
+  return call.get_cluster().get_firm_directory().list_accounts(
+      call, *firm_id, min_sequence,
+      call.find_value<bool>("follow").value_or(false) ? kMaxFollowedEventCount
+                                                      : FirmDirectory::kMaxEventCount);
+}
+
+ApiResult<EventFilter> EventFilter::fetch(
+    Call& call, std::span<const std::span<const OrderEvent>> event_lists) {
+  EventFilter filter;
+  const auto events = event_lists | std::views::join;
+  if (!call.get_caller().has_firm() || events.empty()) {
+    return filter;
+  }
+  auto account_ids = call.begin_read().and_then(std::bind_front(select_accounts, std::ref(call)));
+  KESTREL_RETURN_IF_ERROR(account_ids);
+  filter.account_ids_ = std::move(*account_ids);
+  std::map<Username, AccountId> labeled_account_ids;
+  for (const OrderEvent& event : events) {
+    if (event.type == OrderEventType::kLabeled && filter.is_visible(event)) {
+      labeled_account_ids.emplace(event.label.username, event.account_id);
+    }
+  }
+  auto usernames = list_foreign_logins(call, labeled_account_ids);
+  KESTREL_RETURN_IF_ERROR(usernames);
+  filter.foreign_usernames_ = std::move(*usernames);
+  return filter;
+}
+
+bool EventFilter::is_visible(const OrderEvent& event) const {
+  return (!account_ids_ || std::ranges::binary_search(*account_ids_, event.account_id)) &&
+         !(event.type == OrderEventType::kLabeled &&
+           foreign_usernames_.contains(event.label.username));
 }
 
 ApiResult<Json> list_open_orders(Call& call) {
@@ -113,6 +148,9 @@ ApiResult<Json> list_open_orders(Call& call) {
     KESTREL_RETURN_IF_ERROR(part);
     orders.insert(orders.end(), part->begin(), part->end());
   }
+  const auto filter = EventFilter::fetch(call, std::array{std::span<const OrderEvent>{orders}});
+  KESTREL_RETURN_IF_ERROR(filter);
+  std::erase_if(orders, [&](const OrderEvent& order) { return !filter->is_visible(order); });
   std::ranges::sort(orders, {}, [](const OrderEvent& order) {
     return std::pair{order.account_id, order.order_id};
   });
@@ -176,8 +214,17 @@ ApiResult<Json> list_rejects(Call& call) {
       {"unavailable_gateways", unavailable_gateways},
       {"rejects", Json::array()}};
   const std::size_t limit = call.find_value<std::uint32_t>("limit").value_or(kDefaultRejectCount);
+  std::map<Username, AccountId> account_ids;
+  for (const auto& [reject, gateway] : rejects) {
+    account_ids.emplace(reject.username, call.get_account_id());
+  }
+  const auto foreign_usernames = list_foreign_logins(call, account_ids);
+  KESTREL_RETURN_IF_ERROR(foreign_usernames);
   for (const auto& [reject, gateway] : std::span{rejects}.last(std::min(limit, rejects.size()))) {
-    result["rejects"].push_back(describe_reject(reject, gateway));
+    Json& row = result["rejects"].emplace_back(describe_reject(reject, gateway));
+    if (foreign_usernames->contains(reject.username)) {
+      row["username"] = nullptr;
+    }
   }
   if (rejects.size() > limit) {
     result["truncated"] = true;

@@ -89,29 +89,32 @@ ApiResult<SequenceRange> select_range(Call& call) {
                        std::min({range->last, through, std::max(range->after, *sequence)})};
 }
 
-/// Visits the events of the accounts that the argument "firm" has now.
-ApiResult<> visit_firm_events(Call& call, SequenceRange range,
+/// Visits the events of the accounts that the argument "firm" has at `newest_sequence`.
+ApiResult<> visit_firm_events(Call& call, SequenceRange range, Sequence newest_sequence,
                               const std::function<void(EventSpan)>& visit_events) {
   std::vector<StreamEvent> events;
   KESTREL_RETURN_IF_ERROR(call.get_reader().visit_range(
       range, [&](EventSpan part) { events.insert(events.end(), part.begin(), part.end()); }));
-  const auto members = call.get_cluster().get_firm_member_cache().fetch_for_page(
-      call, range, events, /*is_first_page=*/!call.find_value<std::string>("position"));
-  KESTREL_RETURN_IF_ERROR(members);
-  std::erase_if(
-      events, [&](const StreamEvent& event) { return !(*members)->has_account(event.account_id); });
+  FirmDirectory& directory = call.get_cluster().get_firm_directory();
+  directory.add_events(range, events);
+  const auto account_ids = call.resolve_firm().and_then(
+      [&](FirmId firm_id) { return directory.list_accounts(call, firm_id, newest_sequence); });
+  KESTREL_RETURN_IF_ERROR(account_ids);
+  std::erase_if(events, [&](const StreamEvent& event) {
+    return !std::ranges::binary_search(*account_ids, event.account_id);
+  });
   visit_events(events);
   return {};
 }
 
 /// Visits a prefix of `range`, and returns its last sequence.
-ApiResult<Sequence> visit_page(Call& call, SequenceRange range,
+ApiResult<Sequence> visit_page(Call& call, SequenceRange range, Sequence newest_sequence,
                                const std::function<void(EventSpan)>& visit_events) {
   const auto account_id = call.find_value<AccountId>("account_id");
   if (!account_id) {
     range.last = std::min(range.last, range.after + kPageSequenceCount);
     const auto result = call.find_value<FirmName>("firm")
-                            ? visit_firm_events(call, range, visit_events)
+                            ? visit_firm_events(call, range, newest_sequence, visit_events)
                             : call.get_reader().visit_range(range, visit_events);
     return result.map([&] { return range.last; });
   }
@@ -140,7 +143,7 @@ ApiResult<TradePage> read_page(Call& call, SequenceRange range, Sequence newest_
   };
   KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
       call.get_reader(), newest_sequence, create_formatter));
-  const auto last_sequence = visit_page(call, range, [&](EventSpan events) {
+  const auto last_sequence = visit_page(call, range, newest_sequence, [&](EventSpan events) {
     for (const StreamEvent& event : events) {
       if (is_execution(event)) {
         formatter->append_row(event, page.rows);
