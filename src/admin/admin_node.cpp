@@ -3,8 +3,6 @@
 #include "channel/time_reply_sender.h"
 #include "wire/event_definitions.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,6 +10,7 @@ namespace kestrel::admin {
 
 AdminNode::AdminNode(const NodeContext& context)
     : engine_count_{static_cast<std::uint8_t>(context.config.engine_count)},
+      versions_{context.versions},
       metrics_{context.metrics},
       channel_{context, make_sequencer_node()},
       last_time_tag_{context.nonce},
@@ -25,14 +24,16 @@ AdminNode::AdminNode(const NodeContext& context)
 void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                              ReplyHandler on_reply, std::string_view audit_row) {
   const RequestId request_id = key.id;
-  const std::uint64_t batch_hash =
-      XXH3_64bits_withSeed(batch.data(), batch.size_bytes(), key.id_high);
+  const std::uint64_t batch_hash = compute_batch_hash(request_id, batch) ^ key.id_high;
+  const OperatorId operator_id = batch.front().operator_id;
   if (!pending_requests_.contains(request_id)) {
     if (!has_capacity(batch.front())) {
       return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
     }
-    pending_requests_[request_id] = {
-        .batch_hash = batch_hash, .is_repeat_only = key.is_repeat_only, .send_time = poll_time_};
+    pending_requests_[request_id] = {.batch_hash = batch_hash,
+                                     .is_repeat_only = key.is_repeat_only,
+                                     .operator_id = operator_id,
+                                     .send_time = poll_time_};
     ++uncommitted_count_;
     for (const AuditRowPart& part : split_audit_row(key.get_row_key(), audit_row)) {
       channel_.send_message(part);
@@ -40,12 +41,14 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
     send_batch(key, batch);
   }
   PendingRequest& request = pending_requests_[request_id];
-  // The reply to that request does not show whether the id is in use.
-  if (request.is_repeat_only && (!key.is_repeat_only || request.batch_hash != batch_hash)) {
-    return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
-  }
+  // Only a committed request shows that the id is in use, and for what.
   if (request.batch_hash != batch_hash) {
-    return on_reply({.status = RequestStatus::kRequestIdConflict, .request_id = request_id});
+    return on_reply(
+        {.status = request.reply ? RequestStatus::kRequestIdConflict : RequestStatus::kUnavailable,
+         .request_id = request_id});
+  }
+  if (request.is_repeat_only && !key.is_repeat_only && !request.reply) {
+    return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
   }
   if (request.reply && request.reply->status != RequestStatus::kUnconfirmed) {
     AdminReply reply = *request.reply;
@@ -61,7 +64,7 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
   }
   std::erase_if(request.attempts,
                 [&](const Attempt& attempt) { return attempt.deadline < poll_time_; });
-  request.attempts.push_back({poll_time_ + 2 * kSubmitTimeout, std::move(on_reply)});
+  request.attempts.push_back({poll_time_ + 2 * kSubmitTimeout, operator_id, std::move(on_reply)});
 }
 
 void AdminNode::request_action_time(TimeHandler on_time) {
@@ -172,6 +175,9 @@ void AdminNode::record_reply(const AdminReply& reply) {
     return;
   }
   PendingRequest& request = entry->second;
+  if (request.reply && reply.status == RequestStatus::kOperatorRevoked) {
+    return;  // It refuses the repeat of a committed request, whose outcome stands.
+  }
   uncommitted_count_ -= std::exchange(request.reply, reply) ? 0 : 1;
   if (reply.status != RequestStatus::kUnconfirmed) {
     answer_attempts(request, reply);
@@ -189,7 +195,11 @@ void AdminNode::record_reply(const AdminReply& reply) {
 void AdminNode::answer_attempts(PendingRequest& request, const AdminReply& reply) {
   refusal_count_.add(reply.status == RequestStatus::kOk || request.attempts.empty() ? 0 : 1);
   for (const Attempt& attempt : std::exchange(request.attempts, {})) {
-    attempt.on_reply(reply);
+    const bool refuses_another_operator = reply.status == RequestStatus::kOperatorRevoked &&
+                                          attempt.operator_id != request.operator_id;
+    attempt.on_reply(refuses_another_operator ? AdminReply{.status = RequestStatus::kUnavailable,
+                                                           .request_id = reply.request_id}
+                                              : reply);
   }
 }
 

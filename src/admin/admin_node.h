@@ -8,6 +8,7 @@
 
 #include "admin/actions/request_id.h"
 #include "channel/channel_client.h"
+#include "core/version_state.h"
 #include "wire/admin_messages.h"
 
 namespace kestrel::admin {
@@ -42,6 +43,9 @@ class AdminNode final : public Node {
   /// Returns what the sequencer has reported of an import. Valid in its `on_reply`.
   [[nodiscard]] std::span<const ImportFinding> get_findings(RequestId request_id) const;
 
+  /// For any thread.
+  [[nodiscard]] RuleVersion get_rule_version() const { return versions_->get_active_version(); }
+
   /// While it is set, the node reports itself as unhealthy.
   [[nodiscard]] Metric& get_audit_failure_gauge() { return audit_failure_; }
 
@@ -56,6 +60,7 @@ class AdminNode final : public Node {
  private:
   struct Attempt {
     MonotonicTime deadline;
+    OperatorId operator_id{};
     ReplyHandler on_reply;
   };
 
@@ -63,6 +68,7 @@ class AdminNode final : public Node {
   struct PendingRequest {
     std::uint64_t batch_hash = 0;
     bool is_repeat_only = false;
+    OperatorId operator_id{};  // Of the attempt that was sent first.
     std::vector<Attempt> attempts;
     MonotonicTime send_time;
     bool is_resent = false;
@@ -80,6 +86,7 @@ class AdminNode final : public Node {
   void fail_pending_requests();
 
   std::uint8_t engine_count_;
+  std::shared_ptr<const VersionState> versions_;
   Metrics& metrics_;
   ChannelClient channel_;
   MonotonicTime poll_time_;

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "admin/admin_node.h"
+#include "admin/audit/lost_requests.h"
 #include "admin/queries/cluster_reader.h"
 #include "admin/queries/day_index.h"
 #include "admin/queries/firm_members.h"
@@ -74,7 +75,9 @@ class ClusterAccess {
   [[nodiscard]] std::shared_ptr<const Deployment> load_current_deployment();
   [[nodiscard]] const Deployment& get_initial_deployment() const { return initial_deployment_; }
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
+  [[nodiscard]] RuleVersion get_rule_version() const { return node_.get_rule_version(); }
   [[nodiscard]] StreamEndCache& get_stream_end_cache() { return stream_end_cache_; }
+  [[nodiscard]] LostRequests& get_lost_requests() { return lost_requests_; }
   [[nodiscard]] FirmDirectory& get_firm_directory() { return firm_directory_; }
   [[nodiscard]] DayIndex& get_day_index() { return day_index_; }
 
@@ -85,6 +88,7 @@ class ClusterAccess {
   EventLoop& loop_;
   AdminNode& node_;
   StreamEndCache stream_end_cache_;
+  LostRequests lost_requests_{genesis_};
   FirmDirectory firm_directory_;
   DayIndex day_index_{genesis_};
 

@@ -153,7 +153,7 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
     add_action_defaults(values);
     KESTREL_RETURN_IF_ERROR(admin::check_request_id_encoding(values["request_id"]));
   }
-  const auto response = endpoint.is_ordered(values.contains("update"))
+  const auto response = endpoint.is_ordered()
                             ? client->call_ordered_endpoint(endpoint, values, *upload)
                             : client->call_endpoint(endpoint, values, *upload);
   if (endpoint.kind == EndpointKind::kQuery || (response && !has_result(*response))) {

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "admin/audit/audit_mirror.h"
+#include "admin/audit/audit_record.h"
 #include "admin/audit/kill_row_export.h"
 #include "admin/audit/old_kill_records.h"
 #include "config/whole_file.h"
@@ -24,15 +25,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The record of an action that returns a password has only the first half of the key.
-std::optional<admin::RequestKey> parse_request_key(Json& record) {
+/// An early release's record of an action that returns a password has only the first half of the
+/// key.
+std::optional<AuditedRequest> parse_request_key(Json& record) {
+  if (const auto identity = admin::find_attempt_identity(record)) {
+    return AuditedRequest{identity->request.request_id, identity->request.request_id_high,
+                          identity->request_hash};
+  }
   if (record["request_id"].is_string()) {
-    return admin::make_request_key(
+    const admin::RequestKey key = admin::make_request_key(
         record["request_id"].get<std::string>(),
         record["operator_firm"].is_string() ? record["operator_firm"].get<std::string>() : "");
+    return AuditedRequest{key.id, key.id_high};
   }
   if (record["request_key"].is_string()) {
-    return admin::RequestKey{
+    return AuditedRequest{
         RequestId{std::stoull(record["request_key"].get<std::string>(), nullptr, 16)}};
   }
   return std::nullopt;

@@ -89,8 +89,9 @@ bool is_requested(const StreamEvent& event) {
          !is_firm_action(event, FirmAction::kConfirmKill);
 }
 
-/// Exact for an action whose event has all of its arguments. For another, such as an import, the
-/// hash differs, so that a retry is refused as a conflict and still changes nothing.
+/// For a transfer, and for an audit record without a hash. Exact for an action whose event has all
+/// of its arguments. For another, such as an import, the hash differs, so that a retry is refused
+/// as a conflict and still changes nothing.
 std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& event) {
   AdminRequest request{.request_id = request_id};
   StreamEvent requested_event = event;
@@ -155,7 +156,7 @@ void JournalTail::record_completion(const StreamEvent& completion) {
 }
 
 void JournalTail::record_request(const StreamEvent& event, Sequence sequence) {
-  admin::RequestKey key;
+  AuditedRequest key;
   if (is_transfer(event)) {
     const auto transfer = event.get_body<Transfer>();
     key = {transfer.request_id, transfer.request_id_high};
@@ -170,7 +171,7 @@ void JournalTail::record_request(const StreamEvent& event, Sequence sequence) {
     return;
   }
   CompletedRequest request{.request_id = key.id,
-                           .request_hash = compute_request_hash(key.id, event),
+                           .request_hash = key.hash.value_or(compute_request_hash(key.id, event)),
                            .sequence = sequence,
                            .is_transfer = is_transfer(event),
                            .request_id_high = key.id_high};

@@ -1,16 +1,23 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
-#include "admin/actions/request_id.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/request_log.h"
 
 namespace kestrel {
 
-/// The request ids of the audit record, by the sequence of each action's outcome.
-using AuditedRequests = std::map<Sequence, admin::RequestKey>;
+/// The fields are as in CompletedRequest.
+struct AuditedRequest {
+  RequestId id{};
+  std::uint64_t id_high = 0;
+  std::optional<std::uint64_t> hash;  // The records of the earliest releases have none.
+};
+
+/// The requests of the audit record, by the sequence of each action's outcome.
+using AuditedRequests = std::map<Sequence, AuditedRequest>;
 
 /// Applies events that only a trade journal has, in whole commands. A journal can end at any event,
 /// and marks neither the end of a command nor, except for transfers, its request id.

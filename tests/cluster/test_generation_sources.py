@@ -128,19 +128,16 @@ def test_actions_that_only_the_journal_has_do_not_apply_again(start_exchange):
     desk = RiskDesk(cluster)
     actions = ["account kill 1", "account reinstate 1", "account restrict 2 SYM000",
                "account unrestrict 2 SYM000", "account cancel-orders 2", "account create 5000",
-               "day end --day-number 1", "day start --day-number 2"]
+               "day end --day-number 1", "day start --day-number 2", "instrument halt SYM000"]
     commands = [f"{action} --request-id id-{index}" for index, action in enumerate(actions)]
+    commands.append(f"login reset-password U00003 --request-id {'1f' * 16}")
     results = [desk.fetch_json(command) for command in commands]
-    halt = "instrument halt SYM000 --request-id halt"
-    reset = f"login reset-password U00003 --request-id {'1f' * 16}"
-    for command in [halt, reset, "instrument resume SYM000", "account kill 1"]:
+    for command in ["instrument resume SYM000", "account kill 1"]:
         desk.run_command(command)
     stop_and_remove(cluster, "log-*")
     start_new_generation(cluster)
     for command, result in zip(commands, results):
         assert desk.fetch_json(command) == result | {"duplicate": True}
-    for command in [halt, reset]:
-        desk.expect_refusal("request_id_conflict", command)
     assert desk.fetch_json("account show 1")["killed"]
     open_session(cluster, 2).enter_order(1)
 
@@ -165,10 +162,12 @@ def test_lone_leaders_uncommitted_entries_do_not_survive(start_exchange, tmp_pat
         summary = run_kestrel("journal", "summary", leader.data_directory, "--json").stdout
         return json.loads(summary)["journals"][0]["size_bytes"]
 
+    issue_time = desk.fetch_json("action time")["issue_time"]
     for node in set(cluster.get_nodes("sequencer")) - {leader}:
         node.set_fault_rules({"sources": [leader.name], "drop": 1})
     old_size = measure_log()
-    command = desk.start_command("account import", write_accounts(tmp_path / "new.csv", 100))
+    command = desk.start_command("account import", write_accounts(tmp_path / "new.csv", 100),
+                                 "--issue-time", issue_time)
     wait_until(lambda: measure_log() >= old_size + 100 * 96, "the import in the leader's log")
     command.kill()
     command.communicate()

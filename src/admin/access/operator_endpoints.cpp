@@ -1,5 +1,7 @@
 #include "admin/access/operator_endpoints.h"
 
+#include <xxhash.h>
+
 #include "admin/access/access_control.h"
 #include "admin/access/operator_token.h"
 #include "admin/actions/login_password.h"
@@ -15,6 +17,18 @@ ApiResult<Json> submit_change(Call& call, Operator change, bool is_new = false) 
                              fmt::format("operator {}", trim_text(change.name)));
 }
 
+/// Has the sequencer store kUnknownFirm as the outcome of the request id: no firm has an empty
+/// name.
+ApiResult<Json> submit_unknown_firm(Call& call, OperatorRole role) {
+  const std::string firm_name{trim_text(call.get_value<FirmName>("firm"))};
+  const std::string arguments = fmt::format(
+      "{} {} {}", trim_text(call.get_value<OperatorName>("name")), firm_name, to_underlying(role));
+  const FirmChange change{{.name = {}}, FirmAction::kSetLimit};
+  return call.submit_request({.precondition_hash = XXH32(arguments.data(), arguments.size(), 0),
+                              .event = make_event(EventType::kFirmChanged, kNoAccount, change)},
+                             "firm " + firm_name);
+}
+
 ApiResult<Json> submit_new_token(Call& call, Operator change, bool is_new) {
   const auto& request_id = call.get_value<std::string>("request_id");
   if (!has_random_form(request_id)) {
@@ -24,11 +38,23 @@ ApiResult<Json> submit_new_token(Call& call, Operator change, bool is_new) {
   }
   const auto& name = call.get_value<OperatorName>("name");
   const std::vector<SecretKey> keys = list_accepted_keys(call);
-  const std::size_t key_index = call.select_variant(keys.size());
-  if (key_index > 0) {
+  // The variants are a new request, the refusal of an unknown firm, and the repeat under each key.
+  // The firm may have been created after an earlier attempt, or before a concurrent one.
+  const std::size_t variant_index = call.select_variant(2 + keys.size());
+  if (variant_index > 0) {
     call.restrict_to_repeat();
   }
-  const std::string token = derive_operator_token(keys[key_index], name, request_id);
+  if (call.find_value<FirmName>("firm")) {
+    const ApiResult<FirmId> firm_id = call.resolve_firm();
+    if (variant_index == 1 ||
+        (!firm_id && firm_id.error().kind.http_status == kUnknownFirm.http_status)) {
+      return submit_unknown_firm(call, change.role);
+    }
+    KESTREL_RETURN_IF_ERROR(firm_id);
+    change.firm_id = *firm_id;
+  }
+  const SecretKey& key = keys[variant_index < 2 ? 0 : variant_index - 2];
+  const std::string token = derive_operator_token(key, name, request_id);
   change.token_hash = hash_token(token);
   return submit_change(call, change, is_new).map([&](Json result) {
     result.update(Json{{"name", trim_text(name)}, {"token", token}});
@@ -41,10 +67,7 @@ ApiResult<Json> create_operator(Call& call) {
   if (!role) {
     return make_api_error(kInvalidArgument, "missing parameter \"role\"");
   }
-  return call.resolve_firm().and_then([&](FirmId firm_id) {
-    return submit_new_token(call, {.firm_id = firm_id, .role = static_cast<OperatorRole>(*role)},
-                            /*is_new=*/true);
-  });
+  return submit_new_token(call, {.role = static_cast<OperatorRole>(*role)}, /*is_new=*/true);
 }
 
 ApiResult<Json> reset_token(Call& call) { return submit_new_token(call, {}, /*is_new=*/false); }
@@ -112,7 +135,7 @@ std::vector<Endpoint> make_operator_endpoints() {
   return {
       {"create",
        "Create an operator and print its token",
-       kAction,
+       kSetting,
        kAdministerVenue,
        create_operator,
        {name,

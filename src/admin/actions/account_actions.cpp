@@ -46,20 +46,26 @@ struct UnknownSymbolRequest {
 /// `type` is kSymbolRestricted or kMassCancelOrdered.
 ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restricted = false) {
   const auto symbol = call.get_value<Symbol>("symbol");
-  // The instrument may have been added after an earlier attempt, or before a concurrent one.
-  const bool should_resolve = call.select_variant(3) != 1;
-  InstrumentId instrument_id = kNoInstrument;
-  if (should_resolve) {
-    KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-      if (const Instrument* instrument = data.find_instrument(symbol)) {
-        instrument_id = instrument->id;
-      } else if (type == EventType::kSymbolRestricted && !is_restricted) {
-        for (const Instrument& delisted : data.get_instruments()) {
-          instrument_id = delisted.symbol == symbol ? delisted.id : instrument_id;
-        }
+  // The variants are the current instrument, none, and each that has had the symbol: another
+  // attempt may have run before or after any addition or delisting.
+  std::vector<InstrumentId> variant_ids{kNoInstrument, kNoInstrument};
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    for (const Instrument& instrument : data.get_instruments()) {
+      if (instrument.symbol == symbol) {
+        variant_ids.push_back(instrument.id);
       }
-    }));
+    }
+    if (const Instrument* instrument = data.find_instrument(symbol)) {
+      variant_ids.front() = instrument->id;
+    } else if (type == EventType::kSymbolRestricted && !is_restricted) {
+      variant_ids.front() = variant_ids.back();
+    }
+  }));
+  const std::size_t variant_index = call.select_variant(variant_ids.size());
+  if (variant_index > 0) {
+    call.restrict_to_repeat();
   }
+  const InstrumentId instrument_id = variant_ids[variant_index];
   const AccountId account_id = call.get_account_id();
   if (instrument_id == kNoInstrument) {
     const UnknownSymbolRequest body{.symbol = symbol, .type = type, .is_restricted = is_restricted};

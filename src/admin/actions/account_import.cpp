@@ -5,16 +5,19 @@
 namespace kestrel::admin {
 
 ApiResult<Json> import_accounts(Call& call) {
-  // The variants are a new import, its repeat under each key, and the batch of an earlier release,
-  // which has no ImportMode.
+  // The variants are a new import, its repeat under each key, the batch of an earlier release,
+  // which has no ImportMode, and an import that the check against the state has refused.
   const std::vector<SecretKey> keys = list_accepted_keys(call);
   const bool is_dry_run = call.find_value<bool>("dry_run").value_or(false);
-  const std::size_t variant_index = is_dry_run ? 0 : call.select_variant(keys.size() + 2);
+  const std::size_t variant_index = is_dry_run ? 0 : call.select_variant(keys.size() + 3);
   const bool is_repeat = variant_index > 0;
-  const bool is_of_earlier_release = variant_index > keys.size();
+  const bool is_of_earlier_release = variant_index == keys.size() + 1;
   const auto result = ImportPlan::create(
-      call, keys[is_repeat && !is_of_earlier_release ? variant_index - 1 : 0], is_repeat);
+      call, keys[is_repeat && variant_index <= keys.size() ? variant_index - 1 : 0], is_repeat);
   KESTREL_RETURN_IF_ERROR(result);
+  if (variant_index == keys.size() + 2) {
+    (*result)->add_invalid_request();
+  }
   const std::shared_ptr<const ImportPlan> plan = *result;
   if (plan->has_logins() && !plan->get_batch().front().is_dry_run) {
     if (!has_random_form(call.get_value<std::string>("request_id"))) {

@@ -15,6 +15,12 @@ tl::unexpected<ApiError> make_audit_error(const Error& cause) {
   return make_api_error(kUnavailable, "cannot record the action: {}", cause.message);
 }
 
+bool has_credentials(std::span<const AdminRequest> batch) {
+  return std::ranges::any_of(batch, [](const AdminRequest& request) {
+    return request.event.type == EventType::kCredentialChanged;
+  });
+}
+
 }  // namespace
 
 ApiResult<Json> ActionAttempt::poll_result() {
@@ -28,7 +34,7 @@ ApiResult<Json> ActionAttempt::poll_result() {
 
 // Without the parameter, the action counts as issued when this node received it.
 bool ActionAttempt::resolve_issue_time() {
-  if (call_ && endpoint_.is_ordered(call_->find_value<bool>("update").value_or(false))) {
+  if (call_ && endpoint_.is_ordered()) {
     ClusterAccess& cluster = call_->get_cluster();
     const auto text = call_->find_value<std::string>("issue_time");
     if (!text && !issue_time_query_) {
@@ -44,11 +50,11 @@ bool ActionAttempt::resolve_issue_time() {
       issue_time_ = IssueTime{};  // It precedes every action of this generation.
     }
   }
-  step_ = &ActionAttempt::record_attempt;
+  step_ = &ActionAttempt::prepare_submission;
   return true;
 }
 
-bool ActionAttempt::record_attempt() {
+bool ActionAttempt::prepare_submission() {
   // While the disk fails, records accumulate in memory.
   if (const auto status = audit_.check_local_disk(); !status && !endpoint_.is_control()) {
     result_ = make_audit_error(status.error());
@@ -60,27 +66,58 @@ bool ActionAttempt::record_attempt() {
     result_ = tl::unexpected{issue_time_.error()};
   }
   if (result_) {
-    key_ = make_request_key(call_->get_value<std::string>("request_id"),
-                            call_->get_caller().get_firm_text());
-    key_.issue_time = issue_time_->time;
-    key_.uncertainty_ms = issue_time_->uncertainty_ms;
-    if (endpoint_.is_kill_switch()) {
-      key_.date = {};  // A kill is never refused as expired, so its id must never expire.
-    }
-    // Otherwise the sequencer stores no outcome.
-    if (!submission_.batch.empty() && !submission_.batch.front().is_dry_run) {
-      set_attempt_identity(record_, key_, submission_.batch);
-    }
-    set_account_ranges(record_, submission_.batch);
-    remove_secret_request_id(record_, submission_.batch);
-    append_record(&ActionAttempt::check_attempt_record);
-    if (carries_record()) {
-      begin_submission();
-    }
+    deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+    step_ = &ActionAttempt::check_lost_requests;
   } else {
     record_outcome();
   }
   return true;
+}
+
+// Only a transfer waits for the audit record: it moves money if it applies twice, and is no
+// control.
+bool ActionAttempt::check_lost_requests() {
+  if (call_->get_caller().has_firm() || submission_.batch.empty() ||
+      !is_transfer(submission_.batch.front().event) ||
+      call_->get_cluster().get_lost_requests().check_is_current(start_time_)) {
+    record_attempt();
+  } else if (has_timed_out()) {
+    result_ = make_api_error(kUnavailable, "this admin node is still reading the audit record");
+    record_outcome();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void ActionAttempt::record_attempt() {
+  const auto& request_id = call_->get_value<std::string>("request_id");
+  const Caller& caller = call_->get_caller();
+  key_ = make_request_key(request_id, caller.get_firm_text());
+  if (!caller.has_firm()) {
+    key_ = call_->get_cluster()
+               .get_lost_requests()
+               .find_key(request_id, submission_.batch)
+               .value_or(key_);
+    record_["request_key"] = format_request_key(key_.id);
+  }
+  key_.issue_time = issue_time_->time;
+  key_.uncertainty_ms = issue_time_->uncertainty_ms;
+  if (endpoint_.is_kill_switch()) {
+    key_.date = {};  // A kill is never refused as expired, so its id must never expire.
+  }
+  // Otherwise the sequencer stores no outcome.
+  if (!submission_.batch.empty() && !submission_.batch.front().is_dry_run) {
+    set_attempt_identity(record_, key_, submission_.batch);
+    if (endpoint_.kind == EndpointKind::kUpload && !has_credentials(submission_.batch)) {
+      record_["request_id"] = request_id;  // See remove_secret_request_id.
+    }
+  }
+  set_account_ranges(record_, submission_.batch);
+  append_record(&ActionAttempt::check_attempt_record);
+  if (carries_record()) {
+    begin_submission();
+  }
 }
 
 bool ActionAttempt::check_attempt_record() {
@@ -89,7 +126,7 @@ bool ActionAttempt::check_attempt_record() {
     return false;
   }
   if (*status && submission_.batch.empty()) {
-    record_outcome();
+    begin_completion();
   } else if (*status && standby_ != nullptr && is_withdrawal()) {
     standby_wait_time_ = read_clocks().monotonic;
     step_ = &ActionAttempt::check_standby_is_current;
@@ -134,6 +171,11 @@ bool ActionAttempt::check_reply() {
       record_outcome();
     }
     return true;
+  } else if (reply && reply->status == RequestStatus::kOperatorRevoked && is_resent_) {
+    // The sequencer refuses the token before it looks up the id. OutcomeResolver does that.
+    result_ = make_api_error(kOutcomeUnknown,
+                             "the token was revoked after the request was sent, so it may have "
+                             "applied; repeat its request id with another token");
   } else if (reply && reply->status != RequestStatus::kUnavailable) {
     result_ = tl::unexpected{submission_.describe_refusal(*reply)};
   } else if (has_timed_out() || (read_clocks().monotonic >= report_time_ &&
@@ -141,6 +183,7 @@ bool ActionAttempt::check_reply() {
     result_ = tl::unexpected{call_->get_cluster().describe_timeout(key_.id)};
   } else {
     if (reply && read_clocks().monotonic >= retry_time_) {
+      is_resent_ = true;
       send_submission();
     }
     return false;
@@ -167,13 +210,17 @@ bool ActionAttempt::check_outcome_record() {
     result_ =
         make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
   }
-  if (result_ && submission_.check_completion) {
-    deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
-    step_ = &ActionAttempt::check_completion;
+  if (result_ && submission_.check_completion && !submission_.batch.empty()) {
+    begin_completion();
   } else {
     await_standby_copy();
   }
   return true;
+}
+
+void ActionAttempt::begin_completion() {
+  deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+  step_ = &ActionAttempt::check_completion;
 }
 
 // After kOutcomeUnknown the client repeats the request, which then waits again.
@@ -189,7 +236,11 @@ bool ActionAttempt::check_completion() {
         kOutcomeUnknown, "the action is applied, but is not known to be complete: {}",
         is_complete ? "an engine is still executing it" : is_complete.error().message);
   }
-  await_standby_copy();
+  if (submission_.batch.empty()) {
+    record_outcome();  // The check has done the action's work.
+  } else {
+    await_standby_copy();
+  }
   return true;
 }
 

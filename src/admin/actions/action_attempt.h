@@ -41,7 +41,8 @@ class ActionAttempt {
   using Step = bool (ActionAttempt::*)();
 
   bool resolve_issue_time();
-  bool record_attempt();
+  bool prepare_submission();
+  bool check_lost_requests();
   bool check_attempt_record();
   bool check_standby_is_current();
   bool check_reply();
@@ -50,6 +51,8 @@ class ActionAttempt {
   bool check_standby_copy();
 
   void run_handler();
+  void record_attempt();
+  void begin_completion();
   void begin_submission();
   void send_submission();
   void record_outcome();
@@ -67,6 +70,7 @@ class ActionAttempt {
   AuditMirror& audit_;
   StandbyMonitor* standby_;
   Json record_;
+  MonotonicTime start_time_ = read_clocks().monotonic;
   MonotonicTime report_time_;  // When to name unconfirmed engines, before the client times out.
   Step step_ = &ActionAttempt::resolve_issue_time;
   MonotonicTime deadline_;  // Of `step_`.
@@ -80,6 +84,7 @@ class ActionAttempt {
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
   MonotonicTime standby_wait_time_;      // The start of the current wait for the standby.
   ActionPosition awaited_position_;
+  bool is_resent_ = false;  // An earlier transmission may have applied.
   bool is_not_copied_ = false;
   MonotonicTime retry_time_;
   Duration retry_interval_ = 20ms;

@@ -50,6 +50,7 @@ ApiResult<std::shared_ptr<ImportPlan>> ImportPlan::create(Call& call, const Secr
                                                           bool is_repeat) {
   std::shared_ptr<ImportPlan> plan{new ImportPlan{call, password_key}};
   KESTREL_RETURN_IF_ERROR(plan->read_rows(call));
+  const bool has_invalid_rows = !plan->errors_.empty();
   if (!is_repeat) {
     KESTREL_RETURN_IF_ERROR(plan->check_against_state(call));
   }
@@ -60,18 +61,22 @@ ApiResult<std::shared_ptr<ImportPlan>> ImportPlan::create(Call& call, const Secr
   plan->add_logins(call);
   // If a row is invalid, the sequencer only lists the others that are.
   for (AdminRequest& request : plan->batch_) {
-    request.is_dry_run = plan->is_dry_run_ || !plan->errors_.empty();
+    request.is_dry_run = plan->is_dry_run_ || has_invalid_rows;
   }
   if (plan->batch_.empty()) {
     KESTREL_RETURN_IF_ERROR(plan->apply_findings(Json::object(), {}));
     return make_api_error(kInvalidArgument, "{} contains no accounts", plan->file_name_);
   }
   plan->batch_.front().precondition_hash = hash_controls(plan->rows_);
+  // The state may change, so that a delayed attempt would pass the check.
+  if (!plan->errors_.empty() && !plan->batch_.front().is_dry_run) {
+    plan->add_invalid_request();
+  }
   return plan;
 }
 
 std::string ImportPlan::format_location(std::size_t request_index) const {
-  return format_cell(cells_.at(request_index));
+  return request_index < cells_.size() ? format_cell(cells_[request_index]) : file_name_;
 }
 
 ApiResult<Json> ImportPlan::apply_findings(ApiResult<Json> result,
@@ -79,7 +84,7 @@ ApiResult<Json> ImportPlan::apply_findings(ApiResult<Json> result,
   auto errors = errors_;
   for (const auto& [type, status, is_creation, padding, index, request_id] : findings) {
     const AdminRequest& request = batch_.at(index);
-    if (status != RequestStatus::kOk) {
+    if (status != RequestStatus::kOk && index < cells_.size()) {
       errors.try_emplace(
           cells_[index].row_number, get_error_kind(status),
           fmt::format("{}: {}", format_location(index), describe_refusal_cause(status, request)));

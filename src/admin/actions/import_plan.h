@@ -17,6 +17,10 @@ class ImportPlan {
                                                                      bool is_repeat);
 
   [[nodiscard]] const std::vector<AdminRequest>& get_batch() const { return batch_; }
+  /// Makes the sequencer refuse the batch, and store that as the outcome of the request id.
+  void add_invalid_request() {
+    batch_.push_back({.import_mode = mode_, .removal = Removal::kRemove});
+  }
   [[nodiscard]] bool has_logins() const { return !logins_.empty(); }
   [[nodiscard]] std::string format_location(std::size_t request_index) const;
 
@@ -63,7 +67,7 @@ class ImportPlan {
   std::map<FirmName, SharedSetting<Money>> firms_;
   std::map<Username, SharedSetting<bool>> logins_;
   std::vector<AdminRequest> batch_;
-  std::vector<Cell> cells_;  // Parallel to `batch_`.
+  std::vector<Cell> cells_;  // Parallel to `batch_`, without an added invalid request.
 };
 
 }  // namespace kestrel::admin

@@ -91,7 +91,9 @@ ApiResult<Json> show_action_time(Call& call) {
     std::this_thread::sleep_for(200us);
   }
   KESTREL_RETURN_IF_ERROR(*time);
-  return Json{{"issue_time", format_issue_time(**time)}, {"duration_ms", call.get_age() / 1ms}};
+  return Json{{"issue_time", format_issue_time(**time)},
+              {"duration_ms", call.get_age() / 1ms},
+              {"rule_version", call.get_cluster().get_rule_version()}};
 }
 
 }  // namespace kestrel::admin

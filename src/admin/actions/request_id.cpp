@@ -7,6 +7,7 @@
 
 #include <array>
 #include <chrono>
+#include <memory>
 #include <regex>
 #include <span>
 
@@ -65,6 +66,20 @@ RequestKey make_request_key(std::string_view request_id, std::string_view firm_n
           to_underlying(date) + kRequestLifetimeDays >= to_underlying(get_date(read_clocks().wall)),
           1 + randombytes_uniform(UINT32_MAX),
           get_cyclic_hour(read_clocks().wall)};
+}
+
+std::uint64_t compute_batch_hash(RequestId request_id, std::span<const AdminRequest> batch) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state{XXH3_createState(),
+                                                                       XXH3_freeState};
+  XXH3_64bits_reset(state.get());
+  for (const AdminRequest& part : batch) {
+    AdminRequest request = part;
+    request.request_id = request_id;
+    request.is_continued = &part != &batch.back();
+    const auto bytes = get_hashed_bytes(request);
+    XXH3_64bits_update(state.get(), bytes.data(), bytes.size());
+  }
+  return XXH3_64bits_digest(state.get());
 }
 
 }  // namespace kestrel::admin

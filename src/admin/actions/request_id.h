@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -40,5 +41,9 @@ struct RequestKey {
 /// so that a conflict reveals no other firm's id.
 [[nodiscard]] RequestKey make_request_key(std::string_view request_id,
                                           std::string_view firm_name = {});
+
+/// Returns the CompletedRequest::request_hash that the sequencer gives `batch` under `request_id`.
+[[nodiscard]] std::uint64_t compute_batch_hash(RequestId request_id,
+                                               std::span<const AdminRequest> batch);
 
 }  // namespace kestrel::admin

@@ -1,6 +1,7 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "admin/trading_json.h"
+#include "stream/positions.h"
 
 // Each handler serves both `kestrel instrument` and `kestrel market`, which has no symbol.
 
@@ -33,23 +34,60 @@ ApiResult<> read_number(const Call& call, const char* name, std::uint32_t minimu
   return {};
 }
 
+/// The first event of `range` is an instrument's uncross. Returns the status that ends its auction,
+/// or std::nullopt if the trade journal lacks it.
+ApiResult<std::optional<InstrumentStatus>> find_auction_end(Call& call, SequenceRange range) {
+  std::optional<InstrumentId> instrument_id;
+  std::optional<InstrumentStatus> result;
+  const auto visit_events = [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      const auto status = event.get_body<InstrumentStatus>();
+      if (!instrument_id) {
+        instrument_id = event.get_body<TradingScope>().instrument_id;
+      } else if (!result && event.type == EventType::kInstrumentStatus &&
+                 status.instrument_id == instrument_id && status.phase != TradingPhase::kCall &&
+                 status.phase != TradingPhase::kCrossing) {
+        result = status;
+      }
+    }
+  };
+  while (!result && !range.is_empty()) {
+    const Sequence last = std::min(range.last, range.after + kPageSequenceCount);
+    const auto status =
+        call.get_reader().visit_range({std::exchange(range.after, last), last}, visit_events);
+    if (!status && status.error().kind.http_status == kNotRetained.http_status) {
+      break;
+    }
+    KESTREL_RETURN_IF_ERROR(status);
+  }
+  return result;
+}
+
 /// Returns false while an auction of the call's scope is executing.
 ApiResult<bool> add_auction_result(Call& call, Json& result) {
   const TradingScope scope = get_scope(call);
   bool is_complete = true;
-  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+  const auto newest_sequence = call.visit_reference_data([&](const ReferenceData& data) {
     for (const Instrument& instrument : data.get_instruments()) {
       const InstrumentStatus status = data.get_trading_data().get_status(instrument.id);
       if (scope.is_market() || scope.symbol == instrument.symbol) {
         is_complete = is_complete && status.phase != TradingPhase::kCrossing;
       }
-      if (scope.symbol == instrument.symbol) {
-        result["auction_price"] = describe_instrument_status(status)["auction_price"];
-        result["auction_quantity"] = status.auction_quantity;
-      }
     }
-  }));
-  return is_complete;
+  });
+  KESTREL_RETURN_IF_ERROR(newest_sequence);
+  if (!is_complete || scope.is_market()) {
+    return is_complete;
+  }
+  // The instrument's current status can be that of a later auction.
+  const auto ranges = split_by_generation(
+      {result["sequence"].get<Sequence>() - 1, *newest_sequence}, call.get_cluster().get_genesis());
+  const auto status = find_auction_end(call, ranges.empty() ? SequenceRange{} : ranges.front());
+  KESTREL_RETURN_IF_ERROR(status);
+  const std::optional<InstrumentStatus>& end = *status;
+  result["auction_price"] = end ? describe_instrument_status(*end)["auction_price"] : Json();
+  result["auction_quantity"] = end ? Json(end->auction_quantity) : Json();
+  return true;
 }
 
 Json describe_status_row(const Instrument& instrument, const TradingData& data) {

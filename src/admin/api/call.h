@@ -65,12 +65,13 @@ class Call : public Arguments {
 
   /// Has `batch` submitted once the handler returns. Returns {request_id, sequence, duplicate}, to
   /// which the handler can add. The sequencer's reply sets the last two, or replaces it by an
-  /// error. An action with an empty batch is only audited, and its completion check does its work.
+  /// error. An action with an empty batch needs a completion check, which does its work.
   [[nodiscard]] ApiResult<Json> submit_batch(std::vector<AdminRequest> batch,
                                              Submission::SubjectFormatter format_subject);
   [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,
                                                const std::string& subject);
-  /// Delays the answer, after the audit record has the outcome, until `check` returns true.
+  /// Delays the answer, after the audit record has the sequencer's outcome, until `check` returns
+  /// true.
   void await_completion(Submission::CompletionCheck check) {
     submission_.check_completion = std::move(check);
   }

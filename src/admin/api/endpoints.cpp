@@ -305,7 +305,7 @@ std::vector<Endpoint> make_instrument_endpoints() {
   return {
       {"add",
        "Add an instrument",
-       kAction,
+       kSetting,
        kAdministerVenue,
        add_instrument,
        {symbol,
@@ -352,7 +352,7 @@ std::vector<Endpoint> make_instrument_endpoints() {
        {{"engines", std::uint32_t{}, "Use only this many engines, from engine 0"}}},
       {"move",
        "Move all given instruments to other engines, or none, between two days",
-       kAction,
+       kSetting,
        kAdministerVenue,
        move_instruments,
        {{"moves", std::string{}, "SYMBOL=ENGINE, separated by spaces", kRequired}}},

@@ -68,9 +68,9 @@ struct Endpoint {
   [[nodiscard]] std::string get_path() const {
     return fmt::format("/api/v1/{}/{}", group_name, name);
   }
-  /// Returns whether a call is ordered by its issue time. An import is if it has the flag "update".
-  [[nodiscard]] bool is_ordered(bool is_update = false) const {
-    return kind == EndpointKind::kSetting || (kind == EndpointKind::kUpload && is_update);
+  /// Returns whether a call is ordered by its issue time.
+  [[nodiscard]] bool is_ordered() const {
+    return kind == EndpointKind::kSetting || kind == EndpointKind::kUpload;
   }
   /// A kill switch has its own threads, and waits neither for a disk nor for a slow admin node.
   [[nodiscard]] bool is_kill_switch() const { return name == "kill"; }

@@ -1,7 +1,5 @@
 #include "admin/audit/audit_record.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <sstream>
 
@@ -9,15 +7,8 @@ namespace kestrel::admin {
 
 void set_attempt_identity(Json& record, const RequestKey& key,
                           std::span<const AdminRequest> batch) {
-  ByteBuffer hashed_bytes;
-  for (const AdminRequest& part : batch) {
-    AdminRequest request = part;
-    request.request_id = key.id;
-    request.is_continued = &part != &batch.back();
-    append_bytes(hashed_bytes, get_hashed_bytes(request));
-  }
   record["attempt"] = {key.id, key.id_high, key.attempt_id};
-  record["request_hash"] = XXH3_64bits(hashed_bytes.data(), hashed_bytes.size());
+  record["request_hash"] = compute_batch_hash(key.id, batch);
 }
 
 std::optional<AttemptIdentity> find_attempt_identity(const Json& record) {
@@ -93,12 +84,11 @@ bool add_stored_outcome(Json& record, const CompletedRequest& outcome) {
   return true;
 }
 
-void remove_secret_request_id(Json& record, std::span<const AdminRequest> batch) {
-  const auto imports_login = [](const AdminRequest& request) {
-    return request.import_mode != ImportMode::kNone &&
-           request.event.type == EventType::kCredentialChanged;
-  };
-  if (std::ranges::any_of(batch, imports_login) || record["action"] == "login create" ||
+void remove_secret_request_id(Json& record) {
+  const bool may_import_logins = record["action"] == "account import" &&
+                                 record["request_id"].is_string() &&
+                                 has_random_form(record["request_id"]);
+  if (may_import_logins || record["action"] == "login create" ||
       record["action"] == "login reset-password" || record["action"] == "operator create" ||
       record["action"] == "operator reset-token") {
     record["request_id"] = nullptr;

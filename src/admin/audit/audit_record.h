@@ -36,7 +36,7 @@ void add_outcome(Json& record, const ApiResult<Json>& result);
 [[nodiscard]] bool add_stored_outcome(Json& record, const CompletedRequest& outcome);
 
 /// A repeat of an action that sets a password or a token returns it, so only its "request_key" is
-/// recorded.
-void remove_secret_request_id(Json& record, std::span<const AdminRequest> batch = {});
+/// recorded. An import of accounts counts as one until its id is used for a batch without a login.
+void remove_secret_request_id(Json& record);
 
 }  // namespace kestrel::admin

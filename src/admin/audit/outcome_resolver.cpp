@@ -1,6 +1,5 @@
 #include "admin/audit/outcome_resolver.h"
 
-#include <condition_variable>
 #include <sstream>
 
 namespace kestrel::admin {
@@ -16,13 +15,15 @@ constexpr std::size_t kMaxLookupCount = 128;  // At once.
 
 void OutcomeResolver::start_thread() {
   thread_ = std::jthread{[this](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::condition_variable_any condition;
-    std::unique_lock lock{mutex};
+    LostRequests& lost_requests = cluster_.get_lost_requests();
     while (!stop_token.stop_requested()) {
+      const MonotonicTime start_time = read_clocks().monotonic;
       read_new_lines(stop_token);
+      if (!stop_token.stop_requested()) {
+        lost_requests.set_read_time(start_time);
+      }
       resolve_due_attempts();
-      condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+      lost_requests.wait_for_query(stop_token, kPollInterval);
     }
   }};
 }
@@ -49,6 +50,7 @@ void OutcomeResolver::read_record(const std::string& file_name, Json record) {
   if (!identity) {
     return;
   }
+  cluster_.get_lost_requests().add_record(record);
   const AttemptKey key{identity->request.request_id, identity->attempt_id};
   if (record["outcome"] != "unknown") {
     if (open_attempts_.erase(key) == 0) {

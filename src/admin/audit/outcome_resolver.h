@@ -11,7 +11,7 @@
 namespace kestrel::admin {
 
 /// Completes the audit record of each attempt that timed out or whose admin node crashed, on any
-/// node, with the outcome that the sequencer has stored.
+/// node, with the outcome that the sequencer has stored. Also supplies LostRequests.
 class OutcomeResolver {
  public:
   OutcomeResolver(AuditMirror& audit, ClusterAccess& cluster, NodeId node_id)

@@ -32,6 +32,15 @@ bool is_local_refusal(const HttpResponse& response) {
                                     !Json::parse(response.body, nullptr, false).contains("code"));
 }
 
+/// Returns the first rule version under which every admin node accepts the action's `issue_time`.
+RuleVersion get_issue_time_version(const Endpoint& endpoint, const Json& values) {
+  constexpr std::array kCommands{"account import", "instrument add", "instrument import",
+                                 "instrument move", "operator create"};
+  return std::ranges::count(kCommands, endpoint.get_command()) > 0 && !values.contains("update")
+             ? RuleVersion::kRelease041
+             : RuleVersion::kRelease040;
+}
+
 /// The monotonic clock stands still while the host is suspended, and the wall clock can step back.
 Duration get_elapsed_time(ClockReading start, ClockReading end) {
   return std::max(end.monotonic - start.monotonic, end.wall - start.wall);
@@ -89,6 +98,10 @@ Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, 
     }
     const ClockReading now = read_clocks();
     const Json body = Json::parse(response->body);
+    if (body.value("rule_version", RuleVersion::kRelease040) <
+        get_issue_time_version(endpoint, values)) {
+      break;
+    }
     const auto reading = parse_issue_time(body.at("issue_time").get<std::string>());
     if (!reading) {
       return make_error("{}", reading.error().message);

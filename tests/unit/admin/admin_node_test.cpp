@@ -28,8 +28,9 @@ TEST_F(AdminNodeTest, PendingIdAcceptsOnlyAnEqualRequestAndStopAnswersAll) {
   submit_request(1, EventType::kDeposit);
   submit_request(1, EventType::kDeposit);
   submit_request(1, EventType::kWithdrawal);
+  EXPECT_THAT(statuses_, ElementsAre(kUnavailable));  // No reply has shown that the id is in use.
   node_.on_stop();
-  EXPECT_THAT(statuses_, ElementsAre(kRequestIdConflict, kUnavailable, kUnavailable));
+  EXPECT_THAT(statuses_, ElementsAre(kUnavailable, kUnavailable, kUnavailable));
 }
 
 TEST_F(AdminNodeTest, FullQueueStillAcceptsTheKillSwitch) {

@@ -1,0 +1,29 @@
+# One outcome for a request, and one reading of a firm's accounts
+
+## The problem
+
+Model testers found a dozen ways in which a repeat got another outcome than its request, and six in which a firm saw or
+changed an account that had left it. Three hashes identified a request, and two caches held a firm's accounts.
+
+## A request's identity
+
+| Option | Result |
+|---|---|
+| Hash the caller's arguments, under rule version 4 | Rejected. It does nothing for the ids that 0.4.0 has stored, so the variants would stay beside it. An equal hash would also return a password of the wrong key after a rotation |
+| One hash, the sequencer's, in the admin node, the audit record and recovery; a variant for each state that a handler reads | Chosen. It needs no rule version. A test repeats every endpoint, and fails when one is added without a case |
+
+## A firm's lost action
+
+| Option | Result |
+|---|---|
+| A runbook step that asks for the firm's token | Rejected: the venue has none, and a mistake moves money twice |
+| The namespace of the account's firm, not the caller's | Rejected: a retry after `account set-firm` would apply again |
+| Also look up the venue's id for a firm's request | Rejected: equal deposits that both parties name alike would merge at any time, and the venue could not repeat two firms' equal ids |
+| Aliases in the genesis | Rejected: `new-generation` may not get every admin node's directory |
+| The admin node matches a venue request with the void audit rows, by id and hash | Chosen. `audit list`, from which the venue works, has the same rows |
+
+## A firm's accounts
+
+A copy of all ledgers for each page is too slow for an export, and a cache that the client's cursor refreshes is no
+authorization. `FirmDirectory` therefore applies the stream's assignments between two readings, and copies only after a long gap. A
+follower of the order export allows a short gap only, so that a drop copy never makes an admin node read a busy stream.
