@@ -88,7 +88,7 @@ Result<> run_rotate_secret(const LocalCluster& cluster, const Options& options) 
   Deployment deployment = cluster.get_deployment();
   KESTREL_RETURN_IF_ERROR(check_password_key(deployment));
   KESTREL_RETURN_IF_ERROR(rotate_secret(deployment, options.name, options.step));
-  KESTREL_RETURN_IF_ERROR(check_secrets_are_applied(cluster.get_deployment()));
+  KESTREL_RETURN_IF_ERROR(check_secrets_are_applied(cluster));
   KESTREL_RETURN_IF_ERROR(record_password_key(cluster.get_deployment()));
   KESTREL_RETURN_IF_ERROR(write_secrets(deployment));
   fmt::print(

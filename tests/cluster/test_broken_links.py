@@ -2,6 +2,7 @@
 
 import json
 
+from support.cluster import kill_nodes
 from support.session import PRICE, open_session
 from support.waiting import wait_until
 
@@ -34,3 +35,13 @@ def test_status_names_a_gateway_that_hears_no_account_service(start_exchange):
                            ["gateway-0", "account-service-0", "account-service-1"]))
     cluster.gateways[0].set_fault_rules()
     wait_until(lambda: not list_faults())
+
+
+def test_status_blames_no_link_for_a_group_without_a_quorum(start_exchange):
+    cluster = start_exchange()
+    survivor = cluster.find_leader("engine-1")
+    kill_nodes([node for node in cluster.get_nodes("engine-1") if node is not survivor])
+    name = f'channel_link_down{{peer="{survivor.name}"}}'
+    wait_until(lambda: survivor.fetch_status()["state"] != "leader"
+               and cluster.gateways[0].fetch_status()["metrics"].get(name), "a stalled channel")
+    assert json.loads(cluster.run_command("status", "--json"))["faults"] == []

@@ -104,3 +104,24 @@ def test_engine_is_added_by_day_start_and_cannot_be_removed_by_the_config(start_
     cluster.start_nodes()
     assert desk.fetch_json("day show")["engine_count"] == 3
     open_session(cluster).wait_for_exposure(reserved=PRICE)
+
+
+def test_admin_node_without_an_added_engine_reports_no_partial_total(start_exchange):
+    cluster = start_exchange(options=["--admins", 2])
+    desk = RiskDesk(cluster)
+    desk.end_day()
+    config = cluster.config_path.read_text()
+    kill_nodes([node for name, node in cluster.nodes.items() if name != "admin-1"])
+    cluster.config_path.write_text(config + format_engine_nodes(config, 2))
+    cluster.start_nodes()
+    desk.start_day()
+    desk.apply_action("instrument add NEW 0.01 100 --engine 2")
+    open_session(cluster).enter_order(3, symbol="NEW")
+    cluster.gateways[0].kill()
+
+    def fetch_reserved(name):
+        return desk.fetch_json("account show 1 --url",
+                               f"http://{cluster.nodes[name].http_address}")["reserved"]
+
+    wait_until(lambda: fetch_reserved("admin-0") == "300.0000", "the engines' total")
+    assert fetch_reserved("admin-1") is None

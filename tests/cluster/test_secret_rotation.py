@@ -122,3 +122,13 @@ def test_node_token_and_admin_token_do_not_replace_each_other(cluster):
             ("/internal/v1/audit-sizes", cluster.node_token, cluster.admin_token)]:
         assert node.send_request("GET", path, token=token)[0] == 200
         assert node.send_request("GET", path, token=other_token)[0] == 401
+
+
+def test_step_is_refused_while_a_paused_node_may_lack_the_last(cluster):
+    cluster.run_command("rotate-secret", "cluster_key", "add")
+    cluster.run_command("restart", *(name for name in cluster.nodes if name != "gateway-1"))
+    cluster.nodes["gateway-1"].pause()
+    assert "gateway-1 does not answer" in expect_failure(cluster, "rotate-secret", "cluster_key",
+                                                         "activate")
+    cluster.nodes["gateway-1"].kill()
+    cluster.run_command("rotate-secret", "cluster_key", "activate")

@@ -15,6 +15,15 @@ constexpr std::string_view kLinkGaugeInfix = "link_down{peer=\"";
 /// Returns the name of the host or node by which links are grouped.
 using NameGetter = std::function<std::string(NodeId)>;
 
+/// A channel with a group that has no leader makes no progress, whatever its links do.
+bool lacks_leader(std::span<const NodeStatus> statuses, NodeId node_id) {
+  return is_replicated(node_id.role) &&
+         std::ranges::none_of(statuses, [&](const NodeStatus& member) {
+           return member.node_id.role == node_id.role && member.node_id.index == node_id.index &&
+                  member.state == "leader";
+         });
+}
+
 std::vector<LinkFault> collect_links(std::span<const NodeStatus> statuses) {
   std::set<LinkFault> links;
   for (const NodeStatus& status : statuses) {
@@ -27,7 +36,10 @@ std::vector<LinkFault> collect_links(std::span<const NodeStatus> statuses) {
           [&, label = name.substr(offset + kLinkGaugeInfix.size())](const NodeStatus& peer) {
             return label == format_node_name(peer.node_id) + "\"}" && peer.state != "stopped";
           };
-      if (const auto peer = std::ranges::find_if(statuses, is_peer); peer != statuses.end()) {
+      const auto peer = std::ranges::find_if(statuses, is_peer);
+      if (peer != statuses.end() &&
+          !(name.starts_with("channel_") &&
+            (lacks_leader(statuses, status.node_id) || lacks_leader(statuses, peer->node_id)))) {
         links.insert(std::minmax(status.node_id, peer->node_id));
       }
     }

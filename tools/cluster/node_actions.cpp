@@ -245,10 +245,19 @@ Result<> check_cluster_key(const Deployment& deployment) {
   return {};
 }
 
-Result<> check_secrets_are_applied(const Deployment& deployment) {
+Result<> check_secrets_are_applied(const LocalCluster& cluster) {
+  const Deployment& deployment = cluster.get_deployment();
   const std::string fingerprint = compute_secrets_fingerprint(deployment);
-  for (const auto& [name, response] : fetch_secrets_fingerprints(deployment)) {
-    if (response.body != fingerprint) {
+  const auto responses = fetch_secrets_fingerprints(deployment);
+  for (const NodeConfig& node : deployment.nodes) {
+    const std::string name = format_node_name(node.id);
+    const auto response = responses.find(name);
+    if (response == responses.end()) {
+      if (!cluster.is_local_node(node.id) || cluster.find_pid(node.id)) {
+        return make_error("{} does not answer, so it may lack the secrets in {}; restart it", name,
+                          deployment.secrets_path.native());
+      }
+    } else if (response->second.body != fingerprint) {
       return make_error(
           "{} runs with other secrets than {}; copy that file to its host, and run `cluster "
           "restart` there",

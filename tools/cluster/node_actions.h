@@ -12,8 +12,8 @@ namespace kestrel {
 
 /// Fails if a running node does not accept the `cluster_key` of `deployment`.
 [[nodiscard]] Result<> check_cluster_key(const Deployment& deployment);
-/// Fails if a running node has started with other secrets than those of `deployment`.
-[[nodiscard]] Result<> check_secrets_are_applied(const Deployment& deployment);
+/// Fails unless each node has started with the secrets of `cluster`, or is known to be stopped.
+[[nodiscard]] Result<> check_secrets_are_applied(const LocalCluster& cluster);
 
 /// Returns the nodes called `names`, or this host's if there is no name.
 [[nodiscard]] Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster,

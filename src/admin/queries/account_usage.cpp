@@ -23,8 +23,14 @@ namespace {
 
 std::optional<std::map<AccountId, EngineTotals>> fetch_totals(Call& call,
                                                               std::span<const AccountId> ids) {
-  return call.get_reader().fetch_engine_totals(
-      ids, call.get_cluster().get_initial_deployment().cluster.engine_count);
+  // A node that has not restarted since an engine was added cannot ask it.
+  const std::size_t engine_count = call.get_cluster().get_initial_deployment().cluster.engine_count;
+  bool has_all_engines = false;
+  const auto sequence = call.visit_reference_data([&](const ReferenceData& data) {
+    has_all_engines = data.get_market_state().engine_count <= engine_count;
+  });
+  return sequence && has_all_engines ? call.get_reader().fetch_engine_totals(ids, engine_count)
+                                     : std::nullopt;
 }
 
 // As at a gateway, a trade that the ledger lacks still counts as reserved.
