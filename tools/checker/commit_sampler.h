@@ -11,6 +11,14 @@
 
 namespace kestrel::history {
 
+struct LogEnd {
+  std::uint64_t position = 0;  // An engine's commit index, or the stream's last sequence.
+  bool is_stored = false;      // One replica's files have every record through it.
+};
+
+/// Returns the highest position among the group's replicas, or std::nullopt if none answers.
+[[nodiscard]] std::optional<LogEnd> fetch_log_end(const Deployment& deployment, NodeId group);
+
 /// Records how far each log is committed while the logs are not read, and announces a batch for
 /// each sample. So a deferred check knows what was committed before each request was sent, as a
 /// check during the load does from the times at which it reads the records.

@@ -70,6 +70,7 @@ class EngineLogReader final : public LogReader {
   }
 
   LogSource get_source() const override { return LogSource::kEngineLogs; }
+  std::uint64_t get_position(const LogRouter& /*router*/) const override { return next_index_ - 1; }
 
   bool poll_log(LogRouter& router, MonotonicTime now) override {
     return next_index_ <= get_end_position() &&

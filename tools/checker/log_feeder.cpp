@@ -4,16 +4,15 @@
 
 #include <algorithm>
 
-#include "checker/commit_sampler.h"
 #include "checker/log_reader.h"
 #include "cluster/host_addresses.h"
 
 namespace kestrel::history {
 namespace {
 
-constexpr Duration kIdleInterval = 4ms;    // Each poll rereads the journal's incomplete block.
-constexpr Duration kFailureTimeout = 30s;  // Longer than any outage that a fault test injects.
+constexpr Duration kIdleInterval = 4ms;  // Each poll rereads the journal's incomplete block.
 constexpr Duration kMinFinishTime = 100ms;
+constexpr Duration kMaxNormalLag = 1s;  // Other clients keep each log's end ahead of its files.
 constexpr Duration kRetentionInterval = 50ms;  // An engine keeps a log segment for seconds.
 constexpr std::size_t kMaxQueuedBatchCount = 16'384;
 constexpr std::size_t kMaxQueuedSampleCount = 32;
@@ -45,16 +44,24 @@ struct LogFeeder::Feed {
   std::unique_ptr<LogReader> reader;
   NodeId group;
   MonotonicTime healthy_time = read_clocks().monotonic;
+  // For read_through_log_ends.
+  std::optional<std::uint64_t> end_position;  // Set until it is reached.
+  std::uint64_t read_position = 0;
+  MonotonicTime progress_time;
 };
 
 LogFeeder::LogFeeder() = default;
-LogFeeder::LogFeeder(std::unique_ptr<LogReader> reader) { feeds_.push_back({std::move(reader)}); }
+LogFeeder::LogFeeder(std::unique_ptr<LogReader> reader, LogEndFetcher fetch_end)
+    : fetch_end_{std::move(fetch_end)} {
+  feeds_.push_back({std::move(reader), make_sequencer_node()});
+}
 LogFeeder::~LogFeeder() = default;
 
 Result<std::unique_ptr<LogFeeder>> LogFeeder::open(const Deployment& deployment,
                                                    const Genesis& genesis, CheckerConfig& config) {
   std::unique_ptr<LogFeeder> feeder{new LogFeeder};
   feeder->deployment_ = &deployment;
+  feeder->fetch_end_ = std::bind_front(fetch_log_end, std::cref(deployment));
   if (config.has_stream) {
     KESTREL_RETURN_IF_ERROR(feeder->open_stream(deployment, genesis, config));
   }
@@ -163,22 +170,76 @@ bool LogFeeder::is_backlogged() const {
   return checker_->get_router().count_queued_batches() > kMaxQueuedBatchCount;
 }
 
-void LogFeeder::finish_feeding(Duration idle_timeout) {
+void LogFeeder::finish_feeding(Duration idle_timeout, Duration lag_timeout) {
   thread_ = {};
-  // Only idle time counts, so a backlog does not use up the timeout. A fetch that makes no progress
-  // ends as a failed feed.
+  read_through_log_ends(lag_timeout);
+  // A sequencer whose disk lags takes the engines' trades late, which moves the stream's end.
+  while (!read_awaited_records(idle_timeout)) {
+    if (!read_through_log_ends(lag_timeout)) {
+      // The files may have caught up just now.
+      if (!read_awaited_records(std::min(idle_timeout, kMaxNormalLag))) {
+        remove_failed_feeds(read_clocks().monotonic, Duration{});
+      }
+      return;
+    }
+  }
+}
+
+bool LogFeeder::read_through_log_ends(Duration lag_timeout) {
+  LogRouter& router = checker_->get_router();
+  for (Feed& feed : feeds_) {
+    const std::optional<LogEnd> end = fetch_end_(feed.group);
+    feed.end_position = end && !end->is_stored ? std::optional{end->position} : std::nullopt;
+    feed.progress_time = read_clocks().monotonic;
+  }
+  const MonotonicTime start_time = read_clocks().monotonic;
+  const auto is_lagging = [](const Feed& feed) { return feed.end_position.has_value(); };
+  while (std::ranges::any_of(feeds_, is_lagging)) {
+    feed_until_idle();
+    for (auto feed = feeds_.begin(); feed != feeds_.end();) {
+      const MonotonicTime now = read_clocks().monotonic;
+      const std::uint64_t position = feed->reader->get_position(router);
+      if (std::exchange(feed->read_position, position) != position) {
+        feed->progress_time = now;
+      }
+      // An engine's last entries are readable only once a later one shows their commit.
+      if (feed->end_position && (position >= *feed->end_position ||
+                                 fetch_end_(feed->group).value_or(LogEnd{}).is_stored)) {
+        feed->end_position.reset();
+      }
+      if (feed->end_position && now - feed->progress_time >= lag_timeout) {
+        router.on_source_error(
+            feed->reader->get_source(),
+            fmt::format("the group of {} has committed position {}, but its files stay at {}",
+                        format_node_name(feed->group), *feed->end_position, position));
+        feed = feeds_.erase(feed);
+      } else {
+        ++feed;
+      }
+    }
+  }
+  return read_clocks().monotonic - start_time > kMaxNormalLag;
+}
+
+// Only idle time counts, so a backlog does not use up the timeout. A fetch that makes no progress
+// ends as a failed feed.
+bool LogFeeder::read_awaited_records(Duration idle_timeout) {
   const auto is_fetching = [](const Feed& feed) { return feed.reader->is_fetching(); };
   for (Duration idle_time{}; idle_time < idle_timeout;) {
-    for (auto idle_count = kMinFinishTime / kIdleInterval; idle_count > 0;) {
-      idle_count -= feed_or_sleep() ? 0 : 1;
-      checker_->drain_logs();
-    }
+    feed_until_idle();
     if (!checker_->is_awaiting_logs()) {
-      return;
+      return true;
     }
     idle_time += std::ranges::any_of(feeds_, is_fetching) ? Duration{} : kMinFinishTime;
   }
-  remove_failed_feeds(read_clocks().monotonic, Duration{});
+  return false;
+}
+
+void LogFeeder::feed_until_idle() {
+  for (auto idle_count = kMinFinishTime / kIdleInterval; idle_count > 0;) {
+    idle_count -= feed_or_sleep() ? 0 : 1;
+    checker_->drain_logs();
+  }
 }
 
 bool LogFeeder::feed_or_sleep() {

@@ -1,15 +1,16 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <thread>
 #include <vector>
 
 #include "checker/checker.h"
+#include "checker/commit_sampler.h"
 #include "config/deployment.h"
 
 namespace kestrel::history {
 
-class CommitSampler;
 class LogReader;
 
 /// Feeds a checker from a running cluster, on a thread of its own.
@@ -29,7 +30,8 @@ class LogFeeder {
   [[nodiscard]] static Result<std::unique_ptr<LogFeeder>> open(const Deployment& deployment,
                                                                const Genesis& genesis,
                                                                CheckerConfig& config);
-  explicit LogFeeder(std::unique_ptr<LogReader> reader);
+  using LogEndFetcher = std::function<std::optional<LogEnd>(NodeId group)>;
+  LogFeeder(std::unique_ptr<LogReader> reader, LogEndFetcher fetch_end);
   ~LogFeeder();
 
   /// First replays the stream of a used cluster, so no other thread may use `checker` yet.
@@ -43,11 +45,14 @@ class LogFeeder {
 
   /// Reads the logs to their committed end. Call while the cluster is still up, after all other
   /// threads have stopped using the checker. Failures go to CheckResult::source_errors.
-  /// `idle_timeout` bounds the wait for records that no reader is fetching.
-  void finish_feeding(Duration idle_timeout = 5s);
+  /// `idle_timeout` bounds the wait for records that no replica has committed. A log whose
+  /// committed records do not arrive for `lag_timeout` is a failure, and no evidence of a loss.
+  void finish_feeding(Duration idle_timeout = 5s, Duration lag_timeout = kFailureTimeout);
 
  private:
   struct Feed;
+
+  static constexpr Duration kFailureTimeout = 30s;  // Longer than any outage of a fault test.
 
   LogFeeder();
 
@@ -56,6 +61,12 @@ class LogFeeder {
   void run_thread(const std::stop_token& stop_token);
   /// Publishes a batch for each sample, until poll_catch_up or `stop_token` has ended the sampling.
   void feed_samples(const std::stop_token& stop_token);
+  /// Reads each log through its current commit position, or as far as its files will ever reach.
+  /// Returns whether one lagged.
+  bool read_through_log_ends(Duration lag_timeout);
+  /// Returns false if the checker still awaits records after `idle_timeout`.
+  [[nodiscard]] bool read_awaited_records(Duration idle_timeout);
+  void feed_until_idle();
   void retain_records(MonotonicTime now);
   [[nodiscard]] bool is_backlogged() const;
   /// Polls each log once. Sleeps briefly and returns false unless more records are ready.
@@ -67,6 +78,7 @@ class LogFeeder {
   Sequence initial_sequence_{};  // The end of the stream when the feeder was opened.
   MonotonicTime retention_deadline_;
   const Deployment* deployment_ = nullptr;
+  LogEndFetcher fetch_end_;
   Checker* checker_ = nullptr;
   std::unique_ptr<CommitSampler> sampler_;
   std::atomic<bool> should_catch_up_ = false;

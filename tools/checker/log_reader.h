@@ -34,6 +34,9 @@ class LogReader {
   /// Feeds a bounded number of records to `router`. Returns true if more may be ready.
   virtual bool poll_log(LogRouter& router, MonotonicTime now) = 0;
 
+  /// Returns the last entry index or sequence that poll_log has fed to `router`.
+  [[nodiscard]] virtual std::uint64_t get_position(const LogRouter& router) const = 0;
+
   /// Makes poll_log stop after the entry index or the sequence `position`. Only the readers of
   /// files on this host support it.
   void set_end_position(std::uint64_t position) { end_position_ = position; }
@@ -59,6 +62,9 @@ class LogReader {
 class StreamReader : public LogReader {
  public:
   [[nodiscard]] LogSource get_source() const final { return LogSource::kStream; }
+  [[nodiscard]] std::uint64_t get_position(const LogRouter& router) const final {
+    return to_underlying(router.get_stream_sequence());
+  }
 
   /// Returns the newest sequence that any replica has. Call before the first poll_log.
   [[nodiscard]] virtual Result<Sequence> find_last_sequence() = 0;

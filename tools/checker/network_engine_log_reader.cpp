@@ -44,11 +44,13 @@ class NetworkEngineLogReader final : public LogReader {
     }
     KESTREL_RETURN_IF_ERROR(check_replicas(statuses_));
     query_.first_index = end_index;
+    fed_index_ = end_index - 1;
     thread_ = std::jthread{std::bind_front(&NetworkEngineLogReader::run_thread, this)};
     return {};
   }
 
   LogSource get_source() const override { return LogSource::kEngineLogs; }
+  std::uint64_t get_position(const LogRouter& /*router*/) const override { return fed_index_; }
 
   bool poll_log(LogRouter& router, MonotonicTime /*now*/) override {
     std::unique_lock lock{mutex_};
@@ -60,6 +62,7 @@ class NetworkEngineLogReader final : public LogReader {
     buffered_size_ -= page.body.size();
     lock.unlock();
     page.feed_messages(engine_id_, router);
+    fed_index_ = page.next_index - 1;
     return true;
   }
 
@@ -118,6 +121,7 @@ class NetworkEngineLogReader final : public LogReader {
   Deployment deployment_;
   EngineId engine_id_;
   EngineLogQuery query_;
+  std::uint64_t fed_index_ = 0;
   std::atomic<bool> has_backlog_ = false;
   std::atomic<std::size_t> buffered_size_ = 0;
   mutable std::mutex mutex_;  // Guards `pages_`, and `statuses_`, which only `thread_` writes.
