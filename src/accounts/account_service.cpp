@@ -84,11 +84,16 @@ void AccountService::on_stop() { save_checkpoint(); }
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
 void AccountService::load_checkpoint(Disk& disk) {
   auto checkpoint = checkpoints_.load_newest();
-  // After services were added, the shard that this one had contains its new one.
-  for (std::uint32_t count = table_.get_filter().modulus / 2;
-       count > 0 && checkpoint && !*checkpoint; count /= 2) {
-    checkpoint = read_newest_checkpoint(
-        disk, format_checkpoint_name({count, context_.node_id.index % count}), kCheckpointVersion);
+  // After services were added, the shard that this one had contains its new one. The files of the
+  // new one remain from any earlier time with as many services.
+  for (std::uint32_t count = table_.get_filter().modulus / 2; count > 0 && checkpoint; count /= 2) {
+    auto other =
+        CheckpointStore{disk, format_checkpoint_name({count, context_.node_id.index % count}),
+                        kCheckpointVersion}
+            .load_newest();
+    if (!*checkpoint || (other && *other && (*other)->index > (*checkpoint)->index)) {
+      checkpoint = std::move(other);
+    }
   }
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);

@@ -123,6 +123,18 @@ TEST_F(AccountServiceTest, AddedServicesSplitTheAccountsAlthoughTheJournalIsTrim
   expect_exact_ledgers();
 }
 
+TEST_F(AccountServiceTest, ShardThatReturnsLoadsTheNewerCheckpointOfAllAccounts) {
+  config_.account_service_count = 4;
+  start_service(0);
+  services_[0]->on_stop();
+  CheckpointStore shard_store{get_disk(), "shard0of2.ledgers", 3};
+  ByteBuffer payload;
+  append_value(payload, StreamPosition{});
+  shard_store.save(24, payload);  // From an earlier time with four services.
+  start_service(0);
+  EXPECT_GT(services_[0]->get_applied_sequence(), Sequence{2000});
+}
+
 TEST_F(AccountServiceTest, EmptyDiskCopiesExactStateFromPeerThatKeepsChanging) {
   get_disk().erase_files();
   start_service(0);
