@@ -54,8 +54,6 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
     const std::string open_name = layout_.format_name(first, JournalFileKind::kOpen);
     const std::string tail_name = layout_.format_name(first, JournalFileKind::kTail);
     if (layout_.get_file_range(first).last <= get_trimmed_sequence()) {
-      disk.remove_file(open_name);
-      disk.remove_file(tail_name);
       continue;
     }
     if (get_file_size(disk, open_name) + get_file_size(disk, tail_name) >
@@ -66,6 +64,7 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
       add_missing_files(get_valid_range(first));
     }
   }
+  remove_trimmed_open_files(kMaxSequence);
 }
 
 void JournalCatalog::add_closed_file(const ClosedFile& file) {
@@ -113,6 +112,29 @@ void JournalCatalog::trim_files(Sequence sequence, std::uint64_t max_size) {
   if (!names.empty()) {
     save_progress(std::move(names));
   }
+}
+
+void JournalCatalog::remove_trimmed_open_files(Sequence sequence) {
+  const Sequence last =
+      layout_.get_file_range(std::min(sequence, get_trimmed_sequence()) + 1).after;
+  if (last <= open_files_start_) {
+    return;
+  }
+  open_files_start_ = last;
+  // It follows the write of the trimmed sequence. The next trim or start repeats a failed removal.
+  const auto remove_files = [&disk = disk_, layout = layout_, last] {
+    const auto names = disk.list_files().value_or(std::vector<std::string>{});
+    for (const JournalFileKind kind : {JournalFileKind::kTail, JournalFileKind::kOpen}) {
+      for (const Sequence first : layout.find_files(names, kind)) {
+        if (const Result<> result =
+                first <= last ? disk.unlink_file(layout.format_name(first, kind)) : Result<>{};
+            !result) {
+          spdlog::warn("{}", result.error().message);
+        }
+      }
+    }
+  };
+  disk_.run_task(remove_files, DiskQueue::kBulk);
 }
 
 void JournalCatalog::raise_trimmed_sequence(Sequence sequence) {

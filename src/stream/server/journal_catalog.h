@@ -52,6 +52,8 @@ class JournalCatalog {
   void remove_missing_files(SequenceRange range);
   /// Removes some files through `sequence`, while the journal exceeds `max_size`.
   void trim_files(Sequence sequence, std::uint64_t max_size);
+  /// Removes the open and tail files of the trimmed ranges that end at or before `sequence`.
+  void remove_trimmed_open_files(Sequence sequence);
   void raise_trimmed_sequence(Sequence sequence);
   /// Returns the number of sequences that were not known to be lost.
   std::uint64_t add_lost_range(SequenceRange range);
@@ -107,6 +109,7 @@ class JournalCatalog {
   LostRanges lost_ranges_;
   std::set<Sequence> day_starts_;  // The scrub adds those that this replica did not apply.
   std::shared_ptr<std::atomic<bool>> has_save_failed_ = std::make_shared<std::atomic<bool>>();
+  Sequence open_files_start_{};                     // No open or tail file ends at or before this.
   Sequence oldest_open_file_ = kMaxSequence;        // The sequence before its first.
   std::map<Sequence, std::uint64_t> closed_sizes_;  // By first sequence.
   std::uint64_t closed_size_ = 0;

@@ -270,6 +270,9 @@ void TradeStore::maintain_journal() {
   if (retention_bytes_ > 0) {
     catalog_.trim_files(trim_limit_, retention_bytes_);
   }
+  if (!is_changing_file()) {
+    catalog_.remove_trimmed_open_files(get_live_range().after);
+  }
   if (last_sequence_ >= replay_end_) {
     replay_reader_.reset();
   }

@@ -658,6 +658,22 @@ TEST_F(TradeJournalTest, ReplicaThatWasDownWhileItsPeersTrimmedHasNoHole) {
   EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
 }
 
+TEST_F(TradeJournalTest, OpenFileOfATrimmedRangeIsRemoved) {
+  config_.stream.journal_retention_bytes = 20'000;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  commit_days(1);
+  servers_[kReplicaIndex].reset();
+  commit_days(20);
+  start_server(kReplicaIndex);
+  install_leader_checkpoint();
+  commit_days(5);
+  ASSERT_TRUE(run_until_synced());
+  const auto reader = TradeJournalReader::open(get_disk(), 0).value();
+  EXPECT_GT(reader.get_first_sequence(), Sequence{2000});
+  EXPECT_EQ(read_journal().back(), events_.back());
+}
+
 TEST_F(TradeJournalTest, ReplicaWithAHigherLimitKeepsItsFilesAndItsHoleIsNoDamage) {
   config_.stream.journal_retention_bytes = 1;
   config_.stream.ledger_checkpoint_event_count = 1000;
