@@ -6,6 +6,7 @@
 #include "config/whole_file.h"
 #include "recovery/file_copy.h"
 #include "storage/posix_disk.h"
+#include "storage/tolerant_reader.h"
 #include "stream/journal/trade_journal_writer.h"
 #include "stream/server/journal_catalog.h"
 
@@ -68,6 +69,14 @@ class JournalSources {
     return after;
   }
 
+  /// Fails if any read has failed, so that the other methods may have missed intact data.
+  [[nodiscard]] Result<> check_reads() const {
+    for (const auto& disk : disks_) {
+      KESTREL_RETURN_IF_ERROR(disk->check_reads());
+    }
+    return {};
+  }
+
   [[nodiscard]] const std::optional<JournalLayout>& get_layout() const { return layout_; }
 
   /// Returns the highest sequence through which a source was trimmed on purpose.
@@ -109,7 +118,7 @@ class JournalSources {
         KESTREL_RETURN_IF_ERROR(writer.append_events(events));
       }
     }
-    return {};
+    return check_reads();
   }
 
   /// Reads `range`, of one generation, and appends the parts that no source has or trimmed.
@@ -125,7 +134,7 @@ class JournalSources {
       }
       after = holes.back().last = std::min(range.last, find_hole_end(after + 1));
     }
-    return {};
+    return check_reads();
   }
 
  private:
@@ -140,18 +149,19 @@ class JournalSources {
   }
 
   Result<> add_directory(const fs::path& directory) {
-    auto disk = open_posix_disk_reader(directory);
-    KESTREL_RETURN_IF_ERROR(disk);
-    const auto names = (*disk)->list_files();
+    auto posix_disk = open_posix_disk_reader(directory);
+    KESTREL_RETURN_IF_ERROR(posix_disk);
+    posix_disks_.push_back(std::move(*posix_disk));
+    DiskReader& disk = *disks_.emplace_back(std::make_unique<TolerantReader>(*posix_disks_.back()));
+    const auto names = disk.list_files();
     KESTREL_RETURN_IF_ERROR(names);
     layout_ = layout_ ? layout_ : JournalLayout::from_names(*names);
     trimmed_sequence_ =
-        std::max(trimmed_sequence_, JournalCatalog::load_progress(**disk).trimmed_sequence);
-    lost_ranges_.add_ranges(LostRanges::load(**disk));
-    std::ranges::copy(JournalCatalog::load_day_starts(**disk),
+        std::max(trimmed_sequence_, JournalCatalog::load_progress(disk).trimmed_sequence);
+    lost_ranges_.add_ranges(LostRanges::load(disk));
+    std::ranges::copy(JournalCatalog::load_day_starts(disk),
                       std::inserter(day_starts_, day_starts_.end()));
     directories_.push_back(directory);
-    disks_.push_back(std::move(*disk));
     return {};
   }
 
@@ -189,7 +199,8 @@ class JournalSources {
   LostRanges lost_ranges_;
   std::set<Sequence> day_starts_;
   std::vector<fs::path> directories_;
-  std::vector<std::unique_ptr<DiskReader>> disks_;
+  std::vector<std::unique_ptr<DiskReader>> posix_disks_;
+  std::vector<std::unique_ptr<TolerantReader>> disks_;
   std::vector<TradeJournalReader> readers_;
 };
 
@@ -242,6 +253,7 @@ Result<> write_journals(JournalSources& sources, JournalLayout layout, const Gen
       after = range.last;
     }
   }
+  KESTREL_RETURN_IF_ERROR(sources.check_reads());
   KESTREL_RETURN_IF_ERROR(sources.store_records(**disk));
   return JournalCatalog::store_progress(**disk, {trimmed_sequence});
 }
