@@ -84,14 +84,15 @@ double time_longest_command(std::span<FencedEngine, 2> engines,
 }
 
 /// Runs a long command on two equal engines, and returns the shorter time of each slice.
-std::vector<double> time_each_slice(std::span<FencedEngine, 2> engines, auto start_command) {
+std::vector<double> time_each_slice(std::span<FencedEngine, 2> engines, auto start_command,
+                                    bool includes_timers) {
   const auto time_slice = [&](auto run_slice) {
     const double first_time = time_operation([&] { run_slice(engines[0].engine); });
     return std::min(first_time, time_operation([&] { run_slice(engines[1].engine); }));
   };
   std::vector<double> times{time_slice(start_command)};
   while (engines[0].engine.has_unfinished_command() ||
-         engines[0].harness.channels.get_timer_time() == WallTime{}) {
+         (includes_timers && engines[0].harness.channels.get_timer_time() == WallTime{})) {
     for (FencedEngine& engine : engines) {
       engine.harness.confirm_messages(kGateway);
     }
@@ -142,7 +143,8 @@ void measure_pauses(benchmark::State& state) {
     const AccountId account_id = find_busiest_account(kLargeAccountCount);
     const Epoch epoch{to_underlying(kEpoch) + 1};
     const auto time_slices = [&](const std::string& name, auto start_command) {
-      const std::vector<double> times = time_each_slice(engines, start_command);
+      const std::vector<double> times =
+          time_each_slice(engines, start_command, /*includes_timers=*/true);
       counters[name + "_total"] = std::reduce(times.begin(), times.end());
       counters[name + "_longest_slice"] = std::ranges::max(times);
       counters[name + "_slices"] = static_cast<double>(times.size());
@@ -259,10 +261,13 @@ void measure_auction(benchmark::State& state) {
     std::vector<double> times;
     do {
       const bool is_first = times.empty();
-      const std::vector<double> slice_times = time_each_slice(engines, [&](Engine& replica) {
-        is_first ? replica.on_messages(make_sequencer_node(), to_bytes(command), {})
-                 : replica.on_timer({});
-      });
+      const std::vector<double> slice_times = time_each_slice(
+          engines,
+          [&](Engine& replica) {
+            is_first ? replica.on_messages(make_sequencer_node(), to_bytes(command), {})
+                     : replica.on_timer({});
+          },
+          /*includes_timers=*/false);
       times.push_back(std::reduce(slice_times.begin(), slice_times.end()));
       for (FencedEngine& engine : engines) {
         engine.apply_command({});

@@ -44,6 +44,8 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
     actions_.insert(actions_.end(), 12, &Administrator::change_phase);
     actions_.insert(actions_.end(), 3, &Administrator::set_trading_rules);
   }
+  actions_.insert(actions_.end(), scenario_.has_long_auctions ? 8 : 0,
+                  &Administrator::interrupt_auction);
   actions_.insert(actions_.end(), scenario_.has_breaks ? 16 : 0, &Administrator::break_trade);
   if (scenario_.has_engine_sets) {
     actions_.insert(actions_.end(), 20, &Administrator::set_engines);
@@ -53,6 +55,7 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
 
 void Administrator::schedule_actions(Duration end_time) {
   Scheduler& scheduler = truth_.environment.scheduler;
+  end_time_ = end_time;
   Duration delay{};
   while ((delay += random_.draw_duration(2 * scenario_.admin_interval)) <
          end_time - scheduler.get_time()) {
@@ -177,6 +180,38 @@ void Administrator::change_phase() {
     action.duration_ms = random_.draw_value({0U, 20U, 200U});
   }
   client_.submit_event(kTradingAction, kNoAccount, action);
+}
+
+/// A burst of controls follows the uncross, often before the call has counted its book.
+void Administrator::interrupt_auction() {
+  const TradingScope scope = draw_scope();
+  client_.submit_event(kTradingAction, kNoAccount,
+                       TradingAction{scope, TradingAction::Kind::kCall});
+  Scheduler& scheduler = truth_.environment.scheduler;
+  const Duration delay = random_.draw_value({20, 40, 200}) * scenario_.network_delay;
+  if (scheduler.get_time() + delay < end_time_) {
+    scheduler.schedule_task(delay, [=, this] { submit_control_burst(scope); });
+  }
+}
+
+void Administrator::submit_control_burst(const TradingScope& scope) {
+  using enum TradingAction::Kind;
+  client_.submit_event(kTradingAction, kNoAccount, TradingAction{scope, kUncross});
+  const bool is_halted = random_.draw_chance(0.7);
+  if (is_halted) {
+    client_.submit_event(kTradingAction, kNoAccount, TradingAction{.kind = kHalt});
+  }
+  for (const auto& [account_id, account] : truth_.accounts) {
+    if (account.open_value > 0 && random_.draw_chance(0.4)) {
+      client_.submit_event(kMassCancelOrdered, account_id, MassCancelOrder{});
+    }
+  }
+  (this->*random_.draw_value({&Administrator::kill_account, &Administrator::kill_account,
+                              &Administrator::change_firm, &Administrator::change_bands,
+                              &Administrator::set_balance}))();
+  if (is_halted) {
+    client_.submit_event(kTradingAction, kNoAccount, TradingAction{.kind = kResume});
+  }
 }
 
 void Administrator::set_trading_rules() {

@@ -34,6 +34,8 @@ class Administrator {
   void cancel_orders();
   void halt_instrument();
   void change_phase();
+  void interrupt_auction();
+  void submit_control_burst(const TradingScope& scope);
   void set_trading_rules();
   TradingScope draw_scope();
   void add_trading_lifting_requests(std::vector<AdminRequest>& requests) const;
@@ -68,6 +70,7 @@ class Administrator {
   AdminClient& client_;
   LoginHandler on_new_login_;
   std::vector<Action> actions_;  // Each appears as many times as its weight.
+  Duration end_time_{};
   std::uint32_t new_account_count_ = 0;
   std::set<AccountId> pending_deposits_;
 };

@@ -12,6 +12,9 @@ CommitObserver::CommitObserver(GroundTruth& truth, history::Checker& history)
       groups_(truth.environment.scenario.config.engine_count + 1) {
   for (std::size_t index = 0; index + 1 < groups_.size(); ++index) {
     engines_.emplace_back(truth, static_cast<EngineId>(index));
+    if (truth.environment.scenario.has_auctions) {
+      pacers_.emplace_back(truth.environment.scenario, static_cast<EngineId>(index));
+    }
   }
 }
 
@@ -52,7 +55,8 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
       truth_.sequencer_view = entries.get_cursor().get_position().view;
     } else if (entry->is_command()) {
       apply_engine_command(static_cast<EngineId>(node_id.index),
-                           {entry->header.tag, entry->get_body()}, entries.get_cursor().get_time());
+                           entries.get_cursor().get_command(*entry),
+                           entries.get_cursor().get_time());
     }
   }
 }
@@ -106,19 +110,26 @@ void CommitObserver::apply_engine_command(EngineId engine_id, Command command, E
   std::set<NodeId>& open_peers = groups_[to_underlying(engine_id)].open_peers;
   const NodeId peer = get_command_peer(command.tag);
   const CommandType type = get_command_type(command.tag);
+  auto take_progress = [index = std::size_t{0},
+                        progresses = pacers_.empty()
+                                         ? std::vector<AuctionProgress>{}
+                                         : pacers_[to_underlying(engine_id)].apply_command(
+                                               command, time)]() mutable {
+    return progresses.empty() ? AuctionProgress{} : std::move(progresses.at(index++));
+  };
   if ((type == CommandType::kOpen || type == CommandType::kClose) && open_peers.erase(peer) > 0) {
-    engine.on_channel_closed(peer);
+    engine.on_channel_closed(peer, take_progress());
   }
   if (type == CommandType::kOpen) {
     open_peers.insert(peer);
   } else if (type == CommandType::kPeerSilent) {
-    engine.on_peer_silent(peer);
+    engine.on_peer_silent(peer, take_progress());
   } else if (type == CommandType::kTimer) {
-    engine.run_due_auctions();
+    engine.on_timer(take_progress());
   } else if (type == CommandType::kMessages) {
     history_.get_router().on_engine_messages(engine_id, peer, command.body, time.log);
     while (!command.body.empty()) {
-      engine.on_message(peer, consume_message(command.body));
+      engine.on_message(peer, consume_message(command.body), take_progress());
     }
   }
 }

@@ -49,6 +49,7 @@ class CommitObserver {
   history::Checker& history_;
   StreamModel stream_;
   std::deque<ModelEngine> engines_;  // An element refers to its own members.
+  std::deque<AuctionPacer> pacers_;  // By engine; empty in a run without auctions.
   std::vector<Group> groups_;        // The engines, then the sequencer.
 };
 

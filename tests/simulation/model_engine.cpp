@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <algorithm>
 
-#include "support/naive_auction.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel::simulation {
@@ -37,7 +36,30 @@ void ModelEngine::admit_request(GatewayId gateway_id, Bytes message) {
   on_request(request);
 }
 
-void ModelEngine::on_message(NodeId peer, Bytes message) {
+// Only an uncross has an effect that precedes the steps of auctions.
+void ModelEngine::on_message(NodeId peer, Bytes message, const AuctionProgress& progress) {
+  const StreamEvent event = get_message_type(message) == MessageType::kEngineCommand
+                                ? load_value<EngineCommand>(message).event
+                                : StreamEvent{};
+  if (event.type == EventType::kTradingAction &&
+      event.get_body<TradingAction>().kind == TradingAction::Kind::kUncross) {
+    apply_message(peer, message);
+    return follow_auctions(progress, /*is_reduction=*/false);
+  }
+  follow_auctions(progress, event.type != EventType::kTradingAction &&
+                                event.type != EventType::kInstrumentChanged &&
+                                event.type != EventType::kMarketChanged);
+  apply_message(peer, message);
+}
+
+void ModelEngine::on_timer(const AuctionProgress& progress) {
+  follow_auctions(progress, /*is_reduction=*/false);
+  truth_.environment.checks.require(progress.has_due_work || !phases_.has_due_auction(),
+                                    Check::kLiveness, "engine {} has no timer for a due auction",
+                                    engine_id_);
+}
+
+void ModelEngine::apply_message(NodeId peer, Bytes message) {
   const GatewayId gateway_id{peer.index};
   switch (get_message_type(message)) {
     case MessageType::kEnterRequest:
@@ -97,15 +119,16 @@ void ModelEngine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
   raise_fence(request.account_id, {request.epoch, gateway_id, request.cancel_on_disconnect});
 }
 
-void ModelEngine::on_channel_closed(NodeId peer) {
+void ModelEngine::on_channel_closed(NodeId peer, const AuctionProgress& progress) {
   spdlog::debug("engine {} closes the channel of {}", engine_id_, format_node_name(peer));
   if (peer.role == Role::kGateway) {
     stamps_.erase(GatewayId{peer.index});
   }
-  on_peer_silent(peer);
+  on_peer_silent(peer, progress);
 }
 
-void ModelEngine::on_peer_silent(NodeId peer) {
+void ModelEngine::on_peer_silent(NodeId peer, const AuctionProgress& progress) {
+  follow_auctions(progress, /*is_reduction=*/true);
   const std::size_t order_count = resting_orders_.size();
   cancel_orders([&](const TrueOrder& order) {
     const Fence& fence = fences_[order.account_id];
@@ -348,49 +371,111 @@ void ModelEngine::apply_action(const TradingAction& action) {
     return cross != CrossType::kNone && cross != CrossType::kClosing &&
            cross != phases_.get_cross(order.instrument_id);
   });
-  run_due_auctions();
 }
 
-void ModelEngine::run_due_auctions() {
-  for (const InstrumentId instrument_id : phases_.list_due_auctions()) {
-    run_auction(instrument_id);
-    phases_.end_call(instrument_id);
+void ModelEngine::follow_auctions(const AuctionProgress& progress, bool is_reduction) {
+  auto& coverage = truth_.environment.coverage;
+  for (const InstrumentStatus& status : progress.statuses) {
+    if (status.phase == TradingPhase::kCrossing) {
+      truth_.environment.checks.require(
+          phases_.try_start_crossing(status.instrument_id), Check::kExactBalance,
+          "the call of instrument {} ends early", status.instrument_id);
+    }
+  }
+  for (auto event = progress.events.begin(); event != progress.events.end(); ++event) {
+    if (is_reduction) {
+      ++coverage["sim_auction_steps_for_controls"];
+      get_auction(event->instrument_id).on_reduction();
+    }
+    if (event->type == OrderEventType::kExecuted) {
+      follow_match(event[0], event[1]);
+      ++event;
+    } else {
+      follow_cancel(*event);
+    }
+  }
+  for (const InstrumentId instrument_id : progress.priced_ids) {
+    ++coverage["sim_inputs_during_auctions"];
+    for (TrueOrder* const order : get_auction(instrument_id).get_orders()) {
+      if (progress.displayed_ids.contains(order->client_order_id)) {
+        set_kept_price(*order, 0);
+      }
+    }
+  }
+  for (const InstrumentStatus& status : progress.statuses) {
+    if (status.phase != TradingPhase::kCrossing && phases_.is_crossing(status.instrument_id)) {
+      complete_auction(status.instrument_id);
+    }
   }
 }
 
-void ModelEngine::run_auction(InstrumentId instrument_id) {
-  auto& coverage = truth_.environment.coverage;
+ModelAuction& ModelEngine::get_auction(InstrumentId instrument_id) {
+  if (const auto entry = auctions_.find(instrument_id); entry != auctions_.end()) {
+    return entry->second;
+  }
   const Instrument& instrument = instruments_.at(instrument_id);
   const bool is_closing = phases_.get_cross(instrument_id) == CrossType::kClosing;
   const std::int64_t tick = to_underlying(instrument.tick_size);
-  NaiveAuction auction{
+  const NaiveAuction terms{
       .lower_price = (to_underlying(instrument.lower_band) + tick - 1) / tick * tick,
       .upper_price = to_underlying(instrument.upper_band),
       .tick_size = tick,
       .reference_price = phases_.get_reference_price(instrument_id)};
   std::vector<TrueOrder*> orders;
-  for (TrueOrder* const order : resting_orders_) {
-    if (order->instrument_id == instrument_id &&
-        (is_closing || order->policy.get_cross() != CrossType::kClosing)) {
-      orders.push_back(order);
-      auction.orders.push_back({is_buy(order->side), order->policy.is_market(), order->price,
-                                order->get_reserve_price(), order->open_quantity});
+  std::ranges::copy_if(resting_orders_, std::back_inserter(orders), [&](const TrueOrder* order) {
+    return order->instrument_id == instrument_id &&
+           (is_closing || order->policy.get_cross() != CrossType::kClosing);
+  });
+  return auctions_.try_emplace(instrument_id, truth_.environment.checks, terms, orders)
+      .first->second;
+}
+
+void ModelEngine::follow_match(const OrderEvent& sell_event, const OrderEvent& buy_event) {
+  ModelAuction& auction = get_auction(sell_event.instrument_id);
+  TrueOrder* const sell = auction.find_order(sell_event.account_id, sell_event.order_id);
+  TrueOrder* const buy = auction.find_order(buy_event.account_id, buy_event.order_id);
+  const std::int64_t price = to_underlying(sell_event.price);
+  if (sell == nullptr || buy == nullptr ||
+      !auction.try_add_match(*sell, *buy, sell_event.quantity, price)) {
+    truth_.environment.checks.require(
+        false, Check::kExactBalance,
+        "auction match {} of orders {} and {}, {} at {}, is not allowed", sell_event.match_number,
+        sell_event.order_id, buy_event.order_id, sell_event.quantity, price);
+    return;
+  }
+  auto& coverage = truth_.environment.coverage;
+  const bool is_closing = phases_.get_cross(sell->instrument_id) == CrossType::kClosing;
+  ++coverage[is_closing ? "sim_closing_auction_matches" : "sim_auction_matches"];
+  coverage["sim_auction_sells_above_limit"] += price > sell->price ? 1 : 0;
+  execute_match(*sell, *buy, sell_event.quantity, price);
+}
+
+void ModelEngine::follow_cancel(const OrderEvent& event) {
+  const ModelAuction& auction = get_auction(event.instrument_id);
+  TrueOrder* const order = auction.find_order(event.account_id, event.order_id);
+  if (order == nullptr || !auction.cancels_remainder(*order)) {
+    truth_.environment.checks.require(false, Check::kExactBalance,
+                                      "an auction cancels order {} of account {}", event.order_id,
+                                      event.account_id);
+    return;
+  }
+  truth_.environment.coverage["sim_uncovered_auction_sells"] +=
+      auction.is_uncovered(*order) ? 1 : 0;
+  order->canceled_quantity += order->open_quantity;
+  set_open_quantity(*order, 0);
+}
+
+void ModelEngine::complete_auction(InstrumentId instrument_id) {
+  const ModelAuction& auction = get_auction(instrument_id);
+  auction.check_result();
+  for (TrueOrder* const order : auction.get_orders()) {
+    if (auction.cancels_remainder(*order)) {
+      cancel_order(*order);
     }
+    set_kept_price(*order, 0);
   }
-  auction.run_auction();
-  for (const auto& [sell_index, buy_index, quantity] : auction.matches) {
-    ++coverage[is_closing ? "sim_closing_auction_matches" : "sim_auction_matches"];
-    coverage["sim_auction_sells_above_limit"] += auction.price > orders[sell_index]->price ? 1 : 0;
-    execute_match(*orders[sell_index], *orders[buy_index], static_cast<Quantity>(quantity),
-                  auction.price);
-  }
-  for (std::size_t index = 0; index < orders.size(); ++index) {
-    coverage["sim_uncovered_auction_sells"] += auction.orders[index].is_canceled ? 1 : 0;
-    if (auction.orders[index].is_canceled || !orders[index]->policy.can_rest()) {
-      cancel_order(*orders[index]);
-    }
-    set_kept_price(*orders[index], 0);
-  }
+  auctions_.erase(instrument_id);
+  phases_.end_call(instrument_id);
 }
 
 void ModelEngine::set_kept_price(TrueOrder& order, std::int64_t price) {
@@ -586,6 +671,9 @@ void ModelEngine::break_trade(const BreakOrder& order) {
 }
 
 void ModelEngine::cancel_order(TrueOrder& order, Quantity remaining_quantity) {
+  if (const auto entry = auctions_.find(order.instrument_id); entry != auctions_.end()) {
+    entry->second.on_reduction();
+  }
   order.canceled_quantity += order.open_quantity - remaining_quantity;
   set_open_quantity(order, remaining_quantity);
 }

@@ -4,7 +4,9 @@
 #include <map>
 #include <vector>
 
+#include "simulation/auction_pacer.h"
 #include "simulation/ground_truth.h"
+#include "simulation/model_auction.h"
 #include "simulation/model_phases.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
@@ -19,10 +21,11 @@ class ModelEngine {
 
   /// `time` is that of the entry whose messages follow.
   void set_entry_time(EntryTime time) { entry_time_ = time; }
-  void on_message(NodeId peer, Bytes message);
-  void on_peer_silent(NodeId peer);
-  void on_channel_closed(NodeId peer);
-  void run_due_auctions();
+  // `progress` is that of the engine's auctions during the same call.
+  void on_message(NodeId peer, Bytes message, const AuctionProgress& progress);
+  void on_peer_silent(NodeId peer, const AuctionProgress& progress);
+  void on_channel_closed(NodeId peer, const AuctionProgress& progress);
+  void on_timer(const AuctionProgress& progress);
 
  private:
   struct Fence {
@@ -41,6 +44,7 @@ class ModelEngine {
     bool is_interrupted = false;  // By the volatility band.
   };
 
+  void apply_message(NodeId peer, Bytes message);
   template <typename Request>
   void admit_request(GatewayId gateway_id, Bytes message);
   void on_request(const EnterRequest& request, Quantity minimum_quantity = 0);
@@ -70,7 +74,13 @@ class ModelEngine {
   /// Returns false if the remainder of `taker` must not rest.
   bool match_order(TrueOrder& taker, const Sweep& sweep, Quantity minimum_quantity);
   void apply_action(const TradingAction& action);
-  void run_auction(InstrumentId instrument_id);
+  /// If `is_reduction`, the call may reduce orders, which first execute out of turn.
+  void follow_auctions(const AuctionProgress& progress, bool is_reduction);
+  /// Prices the auction on first use.
+  ModelAuction& get_auction(InstrumentId instrument_id);
+  void follow_match(const OrderEvent& sell_event, const OrderEvent& buy_event);
+  void follow_cancel(const OrderEvent& event);
+  void complete_auction(InstrumentId instrument_id);
   void set_kept_price(TrueOrder& order, std::int64_t price);
   void execute_match(TrueOrder& maker, TrueOrder& taker, Quantity quantity, std::int64_t price);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
@@ -99,6 +109,7 @@ class ModelEngine {
   std::map<AccountId, Sequence> control_sequences_;
   std::map<InstrumentId, Sequence> instrument_control_sequences_;
   std::map<AccountId, Fence> fences_;
+  std::map<InstrumentId, ModelAuction> auctions_;
   std::vector<TrueOrder*> resting_orders_;  // Oldest first.
 };
 

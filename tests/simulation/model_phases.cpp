@@ -1,5 +1,7 @@
 #include "simulation/model_phases.h"
 
+#include <algorithm>
+
 #include "engine/auctioneer.h"
 #include "simulation/scenario.h"
 
@@ -69,7 +71,7 @@ void ModelPhases::update_instruments() {
 bool ModelPhases::accepts_order(InstrumentId instrument_id, Price price, ExecutionPolicy policy) {
   const State& state = states_[instrument_id];
   const CrossType cross = policy.get_cross();
-  if (is_market_halted_ || state.is_closed) {
+  if (is_market_halted_ || state.is_closed || state.is_crossing) {
     return false;
   }
   if (cross == CrossType::kNone && state.cross == CrossType::kNone) {
@@ -122,19 +124,21 @@ void ModelPhases::start_volatility_call(InstrumentId instrument_id) {
   update_instruments();
 }
 
-std::vector<InstrumentId> ModelPhases::list_due_auctions() const {
-  std::vector<InstrumentId> instrument_ids;
-  for (const auto& [instrument_id, state] : states_) {
-    if (state.end_time <= time_.wall) {
-      instrument_ids.push_back(instrument_id);
-    }
-  }
-  return instrument_ids;
+bool ModelPhases::has_due_auction() const {
+  return std::ranges::any_of(states_, [this](const auto& entry) {
+    return entry.second.is_crossing || entry.second.end_time <= time_.wall;
+  });
+}
+
+bool ModelPhases::try_start_crossing(InstrumentId instrument_id) {
+  State& state = states_[instrument_id];
+  return std::exchange(state.is_crossing, true) || state.end_time <= time_.wall;
 }
 
 void ModelPhases::end_call(InstrumentId instrument_id) {
   State& state = states_[instrument_id];
   state.is_closed = std::exchange(state.cross, {}) == CrossType::kClosing;
+  state.is_crossing = false;
   state.end_time = WallTime::max();
   state.anchor_price = 0;
 }

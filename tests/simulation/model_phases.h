@@ -2,7 +2,6 @@
 
 #include <map>
 #include <utility>
-#include <vector>
 
 #include "core/reference_data.h"
 #include "core/time.h"
@@ -11,8 +10,7 @@
 
 namespace kestrel::simulation {
 
-/// The halts, calls and volatility bands of one ModelEngine. Its auctions are too small to outlast
-/// a log entry, so no instrument is ever crossing between two entries.
+/// The halts, calls and volatility bands of one ModelEngine.
 class ModelPhases {
  public:
   /// `instruments` and `time` are the engine's, and stay current.
@@ -43,13 +41,19 @@ class ModelPhases {
   void record_trade(InstrumentId instrument_id, std::int64_t price);
   void start_volatility_call(InstrumentId instrument_id);
 
-  /// Returns the instruments whose auction is due, by id. Each needs an end_call.
-  [[nodiscard]] std::vector<InstrumentId> list_due_auctions() const;
+  /// Returns whether a call has reached its end, or an auction is unfinished.
+  [[nodiscard]] bool has_due_auction() const;
+  /// Returns whether the call has reached its end. An end_call must follow.
+  [[nodiscard]] bool try_start_crossing(InstrumentId instrument_id);
+  [[nodiscard]] bool is_crossing(InstrumentId instrument_id) {
+    return states_[instrument_id].is_crossing;
+  }
   void end_call(InstrumentId instrument_id);
 
  private:
   struct State {
     CrossType cross{};  // Of the call in progress.
+    bool is_crossing = false;
     bool is_closed = false;
     bool is_halted = false;
     Duration duration{};

@@ -1,6 +1,6 @@
 #include "simulation/scenario.h"
 
-#include "engine/book_jobs.h"
+#include "engine/auctioneer.h"
 
 #include <fmt/format.h>
 #include <algorithm>
@@ -142,6 +142,12 @@ Scenario draw_scenario(Random& random, bool is_large) {
   scenario.page_size = copy.draw_chance(0.5) ? 1 : BookJobs::kPageSize;
   scenario.has_breaks = copy.draw_chance(0.3);
   scenario.has_engine_sets = copy.draw_chance(0.25) && scenario.config.engine_count > 1;
+  scenario.has_long_auctions = copy.draw_chance(0.5) && scenario.has_auctions;
+  scenario.auction_unit_count = Auctioneer::kUnitsPerEntry;
+  if (scenario.has_long_auctions) {
+    scenario.auction_unit_count = copy.draw_value({1, 1, 2, 5});
+    scenario.page_size = copy.draw_value({1U, 1U, 2U, 3U, BookJobs::kPageSize});
+  }
   scenario.config.gateway_count = scenario.gateway_count;
   scenario.config.account_service_count = scenario.gateway_count >= 4 ? 4 : 2;
   return scenario;

@@ -35,8 +35,10 @@ struct Scenario {
   Duration admin_interval{};
   std::int64_t typical_balance = 0;  // Covers only a few orders.
   bool may_exceed_failure_model = false;
-  std::uint32_t page_size = 0;  // See BookJobs.
-  bool has_auctions = false;    // And market halts and price controls.
+  std::uint32_t page_size = 0;     // See BookJobs.
+  bool has_auctions = false;       // And market halts and price controls.
+  int auction_unit_count = 0;      // Of one log entry. See Auctioneer.
+  bool has_long_auctions = false;  // They span many entries, and get bursts of controls.
   bool has_breaks = false;
   bool has_engine_sets = false;
 };

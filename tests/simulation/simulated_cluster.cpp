@@ -53,9 +53,9 @@ std::vector<Host*> SimulatedCluster::list_group(const Host& host) {
   return group;
 }
 
-static void set_page_size(auto& node, const Scenario& scenario) {
+static void configure_engine(auto& node, const Scenario& scenario) {
   if constexpr (requires { node.get_engine(); }) {
-    node.get_engine().set_page_size(scenario.page_size);
+    set_step_sizes(node.get_engine(), scenario);
   }
 }
 
@@ -65,12 +65,12 @@ void SimulatedCluster::add_replica_group(NodeId group) {
                                      const NodeContext& context) -> std::unique_ptr<Node> {
     if (restored_group == get_replica(context.node_id, 0)) {
       auto replica = std::make_unique<ReplicaNode>(context, host.get_disk());
-      set_page_size(*replica, environment.scenario);
+      configure_engine(*replica, environment.scenario);
       return replica;
     }
     auto replica =
         std::make_unique<ObservedReplica<ReplicaNode>>(context, host.get_disk(), observer);
-    set_page_size(replica->get_node(), environment.scenario);
+    configure_engine(replica->get_node(), environment.scenario);
     if constexpr (std::same_as<ReplicaNode, EngineNode>) {
       replica->attach_feed(feeds[context.node_id.index], context, host.get_poller());
     }

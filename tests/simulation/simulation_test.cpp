@@ -115,6 +115,8 @@ constexpr const char* kRequiredCounters[] = {
     "sim_requests_resolved_without_reply",
     "sim_runs_with_blocked_group",
     "sim_auction_matches",
+    "sim_auction_steps_for_controls",
+    "sim_inputs_during_auctions",
     "sim_breaks",
     "sim_breaks_after_close",
     "sim_breaks_above_balance",
