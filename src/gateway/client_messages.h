@@ -66,6 +66,7 @@ enum class ReportType : std::uint8_t {
   // These are not sent to the client.
   kMoved,    // None. Another session has the account, and its last response has arrived.
   kAborted,  // None. Only a new session can give the client the account's state.
+  kChanged,  // None. The account may no longer delay the start of day.
   // The steps of AccountPort::replay_day.
   kFenced,    // order_id is the highest that earlier sessions have used today. code is 1 if the
               // account has moved, and a higher id may have executed in an earlier generation.

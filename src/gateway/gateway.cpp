@@ -257,6 +257,10 @@ void Gateway::on_account_changed(Account& account) {
   accounts_.retry_requests(account);
   const bool has_queries = queries_.answer_queries(account);
   load_positions(account);
+  if (const gateway::ReportSink* const sink = account.get_client().sink;
+      sink != nullptr && sink->get_day().is_start_due()) [[unlikely]] {
+    account.get_client().send_report({.type = gateway::ReportType::kChanged});
+  }
   if (account.get_state() == AccountState::kKilled) {
     ownership_.schedule_kill_probe(account, has_queries || account.has_held_requests());
   } else if (account.get_state() == AccountState::kMoved && account.get_client().sink != nullptr &&

@@ -84,7 +84,7 @@ class Gateway final : public Node,
   }
   bool has_previous_day_orders(const Account& account) const override {
     return account.get_state() != gateway::AccountState::kMoved &&
-           account.get_orders().has_previous_day_orders();
+           account.may_have_previous_day_orders();
   }
   bool is_new_request(const Account& account, const gateway::ClientRequest& request) const override;
   bool is_window_exceeded(const gateway::PendingCounts& counts) const override;

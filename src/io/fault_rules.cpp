@@ -12,13 +12,16 @@ namespace {
 using nlohmann::json;
 
 constexpr auto kKindNames = std::to_array<std::string_view>(
-    {"replication",      "channel",          "stream",           "retransmit_request",
-     "retransmit_reply", "history_request",  "history_reply",    "reference_request",
-     "reference_reply",  "snapshot_request", "snapshot_reply",   "ledger_transfer",
-     "journal_status",   "crash_hint",       "status_request",   "status_reply",
-     "account_request",  "account_reply",    "exposure_request", "exposure_reply",
-     "barrier_request",  "barrier_reply",    "outcome_request",  "outcome_reply"});
-static_assert(kKindNames.size() == to_underlying(MessageKind::kOutcomeReply) + 1U);
+    {"replication",        "channel",           "stream",
+     "retransmit_request", "retransmit_reply",  "history_request",
+     "history_reply",      "reference_request", "reference_reply",
+     "snapshot_request",   "snapshot_reply",    "ledger_transfer",
+     "journal_status",     "crash_hint",        "status_request",
+     "status_reply",       "account_request",   "account_reply",
+     "exposure_request",   "exposure_reply",    "barrier_request",
+     "barrier_reply",      "outcome_request",   "outcome_reply",
+     "position_request",   "position_reply",    "position_subscription"});
+static_assert(kKindNames.size() == to_underlying(MessageKind::kPositionSubscription) + 1U);
 
 struct NumericField {
   const char* name;

@@ -108,7 +108,7 @@ class IsolatedNode {
 };
 
 void replay_datagrams(NodeId node_id, Bytes input) {
-  constexpr int kKindCount = to_underlying(MessageKind::kOutcomeReply) + 1;
+  constexpr int kKindCount = to_underlying(MessageKind::kPositionSubscription) + 1;
   IsolatedNode node{node_id};
   node.start_node();
   while (const auto header = consume_value<DatagramHeader>(input)) {

@@ -336,8 +336,9 @@ std::optional<HoldReason> Account::check_position(const ClientRequest& request,
   const std::optional<Usage> releasable = orders_.get_releasable();
   const bool has_earlier_requests =
       !releasable || releasable->amount > 0 || releasable->order_count > 0;
-  return has_earlier_requests ? HoldReason::kReleases
-                              : reject_request(request, RejectReason::kPositionLimit);
+  return has_earlier_requests && orders_.has_pending_requests(instrument.engine_id)
+             ? HoldReason::kReleases
+             : reject_request(request, RejectReason::kPositionLimit);
 }
 
 HoldReason Account::reject_request(const ClientRequest& request, RejectReason reason) {
@@ -404,6 +405,15 @@ void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, Wal
   }
   if (get_context().reference_data.find_instrument(open_order.instrument_id) == nullptr) {
     get_client().send_report({.type = ReportType::kAborted});  // The stream lags behind the engine.
+    return;
+  }
+  if (ownership_.may_restate_orders_before(orders_.get_day_number()) &&
+      !orders_.is_ahead_of_client()) {
+    // The start of day has freed the order's id. It did not wait for a moved account, or a query's
+    // answer has forced it.
+    if (!ownership_.is_moved()) {
+      get_client().send_report({.type = ReportType::kAborted});
+    }
     return;
   }
   ownership_.on_order_restated();

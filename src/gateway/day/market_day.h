@@ -11,6 +11,7 @@ namespace kestrel::gateway {
 
 struct PhaseRules {
   bool accepts_orders = false;                // Enters and Replaces. No phase refuses a reduction.
+  bool has_open_orders = false;               // Some engine may have one.
   std::optional<ouch::EventCode> event_code;  // Announces the phase. See SessionDay for the start.
 };
 
@@ -18,9 +19,9 @@ struct PhaseRules {
 [[nodiscard]] constexpr PhaseRules get_phase_rules(MarketPhase phase) {
   switch (phase) {
     case MarketPhase::kOpen:
-      return {.accepts_orders = true};
+      return {.accepts_orders = true, .has_open_orders = true};
     case MarketPhase::kClosing:
-      return {};
+      return {.has_open_orders = true};
     case MarketPhase::kClosed:
       break;
   }
@@ -53,6 +54,10 @@ class MarketDay {
 
   [[nodiscard]] std::uint32_t get_number() const { return get_state().day_number; }
   [[nodiscard]] PhaseRules get_rules() const { return get_phase_rules(get_state().phase); }
+  /// Returns the earliest day of which an order may be open, now or later.
+  [[nodiscard]] std::uint32_t get_first_order_day() const {
+    return get_number() + (get_rules().has_open_orders ? 0 : 1);
+  }
   [[nodiscard]] bool starts_after(Sequence sequence) const {
     return sequence < get_day().start_sequence;
   }

@@ -185,6 +185,9 @@ class OrderTracker {
     return orders_.size() - pending_replace_count_;
   }
   [[nodiscard]] bool has_pending_requests() const { return pending_count_ > 0; }
+  [[nodiscard]] bool has_pending_requests(EngineId engine_id) const {
+    return engine_counts_[to_underlying(engine_id)].pending_count > 0;
+  }
   [[nodiscard]] bool has_previous_day_orders() const { return previous_day_count_ > 0; }
 
  private:

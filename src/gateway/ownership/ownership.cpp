@@ -211,6 +211,9 @@ void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& gra
   }
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect, scope);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
+  if (account.get_ledger().epoch != Epoch{}) {
+    stream_.reuse_ledger(account.get_ledger(), account.get_ledger_sequence());
+  }
   if (claim.was_detached) {
     account.broadcast_deferred_reductions();
   }

@@ -26,7 +26,10 @@ void OwnershipState::start_epoch(const FenceRequest& request, const GrantScope& 
   is_epoch_stale_ = false;
   takeover.progress_time = takeover.fence_time = get_time();
   const bool is_first = takeover.first_epoch == Epoch{};
-  takeover.first_epoch = is_first ? request.epoch : takeover.first_epoch;
+  if (is_first) {
+    takeover.first_epoch = request.epoch;
+    takeover.first_order_day = takeover.context.day.get_first_order_day();
+  }
   takeover.kill_fence = {};
   takeover.unfenced_engines = takeover.context.get_all_engines();
   for (std::size_t index = 0; index < takeover.context.engines.size(); ++index) {

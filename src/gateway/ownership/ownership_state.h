@@ -106,6 +106,9 @@ class OwnershipState {
     return !get_unrestated_engines()[to_underlying(engine_id)];
   }
   [[nodiscard]] bool are_all_restated() const { return get_unrestated_engines().none(); }
+  [[nodiscard]] bool may_restate_orders_before(std::uint32_t day_number) const {
+    return takeover_->first_order_day < day_number && !are_all_restated();
+  }
   /// See kFenceReplyTimeout.
   [[nodiscard]] bool are_engines_overdue() const { return takeover_->are_engines_overdue; }
   /// Returns each engine's reply to the first fence. A missing one has epoch 0. Its `break_count`
@@ -138,6 +141,7 @@ class OwnershipState {
     MonotonicTime kill_confirmation_time;
     bool are_engines_overdue = false;
     bool has_had_scope = false;
+    std::uint32_t first_order_day = UINT32_MAX;  // No fence restates an earlier day's order.
     Epoch first_epoch{};
     std::optional<Epoch> prior_epoch;
     Sequence deactivation_sequence{};

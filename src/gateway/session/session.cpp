@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxReplayBacklogBytes = 64 << 10;
 /// Four for each account of the largest login.
 constexpr std::size_t kMaxDeferredQueryCount = 1024;
+constexpr const char* kDayChangeDuringRestatementText =
+    "the trading day changed during the restatement";
 
 void add_conditions(const ClientReport& report, auto& message) {
   const ExecutionPolicy policy = report.policy;
@@ -397,7 +399,7 @@ void Session::on_market_changed(const StreamEvent& event) {
     slot.max_previous_day_id =
         std::max(std::exchange(slot.max_received_id, {}), slot.max_resent_id);
     if (slot.recovery && slot.recovery->has_withheld_reports()) {
-      abort("the trading day changed during the restatement");
+      abort(kDayChangeDuringRestatementText);
     } else if (slot.recovery) {
       slot.recovery->on_day_start();
       flush_recovery(slot);
@@ -499,6 +501,8 @@ inline void Session::encode_report(const ClientReport& report) {
     case ReportType::kAborted:
       has_report_gap_ = true;
       return request_close(SessionState::kAborted);
+    case ReportType::kChanged:
+      return mark_dirty();
     case ReportType::kFenced:
     case ReportType::kReplayed:
       return;
@@ -638,6 +642,9 @@ bool Session::withhold_report(const ClientReport& report) {
     }
   }
   const bool is_withheld = slot.recovery->withhold_report(report);
+  if (is_withheld && report.type != ReportType::kRejected && day_.is_start_due()) {
+    abort(kDayChangeDuringRestatementText);  // The report would follow the start of day.
+  }
   flush_recovery(slot);
   return is_withheld;
 }

@@ -47,6 +47,14 @@ void LedgerLoader::start_optional_load(AccountId account_id) {
   loads_.at(account_id).is_optional = true;
 }
 
+void LedgerLoader::reuse_ledger(const AccountLedger& ledger, Sequence sequence) {
+  if (sequence >= partition_.join_sequence) {
+    loads_.at(ledger.account_id).is_queued = false;
+    requests_.add_request(ledger.account_id);
+    on_snapshot(ledger, sequence);
+  }
+}
+
 void LedgerLoader::cancel_load(AccountId account_id) {
   if (const auto load = loads_.extract(account_id)) {
     requests_.remove_request(account_id);

@@ -28,6 +28,9 @@ class LedgerLoader {
   /// Ends without a callback unless the snapshot's later events are all in retention. Background
   /// work must not query the replicas while an account service needs them to catch up.
   void start_optional_load(AccountId account_id);
+  /// Takes `ledger`, which is exact at `sequence`, as the snapshot of its account's load, so that
+  /// the load needs no account service. Ignores one from before a skipped part of the stream.
+  void reuse_ledger(const AccountLedger& ledger, Sequence sequence);
   void cancel_load(AccountId account_id);
 
   /// Handles a kSnapshotReply.

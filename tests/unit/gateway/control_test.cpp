@@ -339,6 +339,73 @@ TEST_F(DayRollTest, NoAccountOfASessionStartsTheDayBeforeItsSystemEvent) {
               ElementsAre(StartsWith("canceled 1 1 T"), "event S", "accepted 1 1"));
 }
 
+class LateRestatementTest : public DayRollTest {
+ protected:
+  void delay_engine_1() {
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+      return source.role == Role::kEngine && source.index == 1 && destination == kGateway0;
+    });
+  }
+
+  /// Returns a session whose restatement by engine 1 is of the previous day, and is still delayed.
+  TestClient log_in_before_roll(std::string_view username = "TRADER") {
+    delay_engine_1();
+    TestClient client = start_session(username);
+    roll_day();
+    EXPECT_THAT(client.receive_packets(), ElementsAre("event E"));
+    return client;
+  }
+
+  void rest_order() {
+    ASSERT_THAT(start_session("TRADER", 1).execute_requests(make_buy(1, 7, 100, kEngine1Symbol)),
+                ElementsAre("accepted 1 7"));
+  }
+};
+
+TEST_F(LateRestatementTest, PrecedesTheStartOfDay) {
+  rest_order();
+  TestClient client = log_in_before_roll();
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("open 1 7", "canceled 1 7 T", "event S"));
+}
+
+TEST_F(LateRestatementTest, WithoutOrdersStartsTheDay) {
+  TestClient client = log_in_before_roll();
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event S"));
+}
+
+TEST_F(LateRestatementTest, OfAnOrderThatAwaitsItsExecutionsClosesThePlainSession) {
+  rest_order();
+  start_session("LARGE", 1).execute_requests(make_sell(1, 2, 100, kEngine1Symbol));
+  TestClient client = log_in_before_roll();
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), testing::Contains(StartsWith("+the trading day changed")));
+  EXPECT_TRUE(client.get_socket().is_closed);
+}
+
+TEST_F(LateRestatementTest, OfAMovedAccountDoesNotFollowTheStartOfDay) {
+  rest_order();
+  delay_engine_1();
+  TestClient broker = start_session("BROKER");
+  connect_client(make_login("TRADER"), 1).receive_packets();
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  get_cluster().set_delay_filter({});
+  const Packets packets = broker.receive_packets();
+  ASSERT_THAT(packets, testing::Contains("event S"));
+  EXPECT_EQ(packets.back(), "event S");
+}
+
+TEST_F(LateRestatementTest, OfAClosedMarketDoesNotDelayTheStartOfDay) {
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  delay_engine_1();
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(client.receive_packets(), ElementsAre("login 1", "event S", "event E"));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event S"));
+}
+
 TEST_F(DayRollTest, MovedAccountStartsANewSeriesOfIds) {
   TestClient broker = start_session("BROKER");
   broker.execute_requests(make_buy(50, 0));

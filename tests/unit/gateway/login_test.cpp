@@ -220,6 +220,34 @@ TEST_F(LoginTest, LogoutReportsThatOneAccountHasMoved) {
               ElementsAre(StartsWith("+a request before the logout"), "closed"));
 }
 
+TEST_F(LoginTest, LogoutReportsACancelThatAnEngineRefusedAsStale) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  delay_input_from(Role::kSequencer);
+  connect_client(make_login("TRADER"), 1).receive_packets();
+  client.send_requests(make_cancel(1));
+  send_logout(client);
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(),
+              ElementsAre(StartsWith("+a request before the logout"), "closed"));
+}
+
+TEST_F(LoginTest, LogoutConfirmsAStaleCancelOnceItsCauseProvesToBeAKill) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter([](NodeId /*source*/, NodeId destination, MessageKind /*kind*/) {
+    return destination == kGateway0;
+  });
+  change_account(EventType::kAccountKilled, EpochChange{});
+  client.send_requests(make_cancel(1));
+  send_logout(client);
+  delay_input_from(Role::kSequencer);
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("closed"));
+}
+
 TEST_F(LoginTest, ClosedConnectionTakesNoAccount) {
   TestClient owner = start_session("TRADER", 1);
   TestClient abandoned = connect_client(make_login("TRADER"));

@@ -89,18 +89,26 @@ class PositionLimitOrderTest : public RequestOrderTest {
   }
 };
 
+TEST_F(PositionLimitOrderTest, RejectDoesNotWaitForAnotherEngine) {
+  TestClient client = start_limited_session();
+  EXPECT_THAT(client.execute_requests(make_buy(4, 2), make_buy(5, 1)),
+              ElementsAre("rejected 4 position_limit", "accepted 5 1"));
+}
+
 TEST_F(PositionLimitOrderTest, LaterCancelDoesNotAdmitAnEarlierOrder) {
   TestClient client = start_limited_session();
-  EXPECT_THAT(client.execute_requests(make_buy(4, 2), make_cancel(1), make_cancel(2)),
+  EXPECT_THAT(client.execute_requests(make_buy(4, 5, 100, kEngine1Symbol), make_buy(5, 2),
+                                      make_cancel(1), make_cancel(2)),
               ElementsAre("canceled 2 1 U"));
-  EXPECT_THAT(release_engine(client),
-              ElementsAre("accepted 3 1", "rejected 4 position_limit", "canceled 1 4 U"));
+  EXPECT_THAT(release_engine(client), ElementsAre("accepted 3 1", "rejected 4 position_limit",
+                                                  "rejected 5 position_limit", "canceled 1 4 U"));
 }
 
 TEST_F(PositionLimitOrderTest, LaterMassCancelDoesNotAdmitAnEarlierOrder) {
   TestClient client = start_limited_session();
-  client.execute_requests(make_buy(4, 2), make_mass_cancel(5, Side::kBuy));
-  EXPECT_THAT(release_engine(client), Contains("rejected 4 position_limit"));
+  client.execute_requests(make_buy(4, 5, 100, kEngine1Symbol), make_buy(5, 2),
+                          make_mass_cancel(6, Side::kBuy));
+  EXPECT_THAT(release_engine(client), Contains("rejected 5 position_limit"));
 }
 
 TEST_F(RequestOrderTest, CancelWaitsForAHeldReplaceOfItsOrder) {

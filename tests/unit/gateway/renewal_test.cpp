@@ -1,0 +1,81 @@
+#include "unit/gateway/gateway_fixture.h"
+#include "wire/trade_break.h"
+
+namespace kestrel::gateway {
+namespace {
+
+enum class DeskAction : std::uint8_t { kBreakTrade, kSetNetMode, kSetPositionLimit };
+
+/// Each action changes the counters that the owner of a logged-in account needs.
+class RenewalTest : public GatewayTest, public testing::WithParamInterface<DeskAction> {
+ protected:
+  /// Returns a session that has bought 4 shares at engine 0.
+  TestClient start_trading() {
+    if (GetParam() == DeskAction::kBreakTrade) {
+      change_account(EventType::kExposureModeSet, ExposureMode::kNet);
+    }
+    start_session("LARGE", 1).execute_requests(make_sell(1, 4));
+    TestClient client = start_session();
+    EXPECT_THAT(client.execute_requests(make_buy(1, 4)),
+                ElementsAre("accepted 1 4", "executed 1 4@100"));
+    match_number_ = client.get_last_report<ouch::Executed>().match_number;
+    return client;
+  }
+
+  void apply_action(TestClient& client) {
+    switch (GetParam()) {
+      case DeskAction::kBreakTrade:
+        execute_admin_request(make_event(EventType::kBreakOrdered, kNoAccount,
+                                         BreakOrder{.match_number = match_number_,
+                                                    .buyer = {kAccountId, OrderId{1}},
+                                                    .seller = {kLargeAccountId, OrderId{1}},
+                                                    .quantity = 4,
+                                                    .price = Price{100},
+                                                    .day_number = 1,
+                                                    .sell_side = Side::kSell,
+                                                    .buy_liquidity = Liquidity::kRemoved}));
+        EXPECT_THAT(client.receive_packets(), ElementsAre("broken 1 4@100"));
+        break;
+      case DeskAction::kSetNetMode:
+        execute_admin_request(
+            make_event(EventType::kExposureModeSet, kAccountId, ExposureMode::kNet));
+        break;
+      case DeskAction::kSetPositionLimit:
+        execute_admin_request(make_event(EventType::kPositionLimitSet, kNoAccount,
+                                         PositionLimit{.account_id = kAccountId, .max_long = 9}));
+        break;
+    }
+  }
+
+  /// Expects that the largest buy that fits after the action is accepted, and no further share.
+  static void expect_exact_limit(TestClient& client) {
+    const bool has_position_limit = GetParam() == DeskAction::kSetPositionLimit;
+    const Quantity quantity = GetParam() == DeskAction::kBreakTrade ? 10
+                              : has_position_limit                  ? 5
+                                                                    : 6;
+    client.send_requests(make_buy(2, quantity));
+    EXPECT_THAT(client.receive_packets(100ms), ElementsAre(fmt::format("accepted 2 {}", quantity)));
+    EXPECT_THAT(client.execute_requests(make_buy(3, 1)),
+                ElementsAre(has_position_limit ? "rejected 3 position_limit"
+                                               : "rejected 3 insufficient_balance"));
+  }
+
+ private:
+  MatchNumber match_number_{};
+};
+
+TEST_P(RenewalTest, NeedsNoAccountService) {
+  TestClient client = start_trading();
+  get_cluster().set_drop_filter([](NodeId source, NodeId /*destination*/, MessageKind /*kind*/) {
+    return source.role == Role::kAccountService;
+  });
+  apply_action(client);
+  expect_exact_limit(client);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RenewalTest,
+                         testing::Values(DeskAction::kBreakTrade, DeskAction::kSetNetMode,
+                                         DeskAction::kSetPositionLimit));
+
+}  // namespace
+}  // namespace kestrel::gateway
