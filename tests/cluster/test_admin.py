@@ -137,11 +137,11 @@ def test_top_accounts_are_ranked_by_filled_plus_reserved(cluster, desk):
         (3, "30.00"), (1, "20.00"), (2, "10.00")]
     assert desk.run_command("account list --after 2 --limit 2").stdout.splitlines()[3:] == [
         "account_id       balance     reserved  filled  used_percent  killed  kill_pending  "
-        "gateway    firm        available  mode   warning",
+        "gateway    firm        available  mode   warning  firm_state",
         "         3  1000000.0000  300000.0000  0.0000         30.00  false   false         "
-        "gateway-1  default   700000.0000  gross  false",
+        "gateway-1  default   700000.0000  gross  false    active",
         "         4  1000000.0000       0.0000  0.0000          0.00  false   false         "
-        "-          default  1000000.0000  gross  false"]
+        "-          default  1000000.0000  gross  false    active"]
 
 
 def test_import_accepts_a_spreadsheet_file_and_applies_once(desk, tmp_path):

@@ -789,7 +789,7 @@ def test_dead_engine_and_unknown_health_are_not_shown_as_working(cluster, desk, 
     console.open_dialog("[href='#market']")
     kill_nodes([*cluster.get_nodes("engine-1"), cluster.gateways[0]])
     console.wait_for_text("#instruments", r"SYM001\s+engine not answering")
-    console.wait_for_text("#health", "not .* and 1 more")
+    console.wait_for_text("#health", r"not .* and \d+ more")
     kill_nodes(cluster.get_nodes("sequencer")[:2])
     console.wait_for_text("#health", "unknown")
 

@@ -50,10 +50,10 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
          {"kill_pending", bool{row.ledger->is_kill_pending}},
          {"gateway", describe_gateway(row.ledger->owner)},
          {"firm", trim_text(firm.name)},
-         {"firm_state", describe_firm(firm)["state"]},
          {"available", row.reserved ? Json(format_money(row.balance - row.get_use())) : Json()},
          {"mode", get_mode_name(row.ledger->limits.exposure_mode)},
-         {"warning", firm.is_near_limit(row.get_use(), row.balance)}});
+         {"warning", firm.is_near_limit(row.get_use(), row.balance)},
+         {"firm_state", describe_firm(firm)["state"]}});
   }
   return {
       {"account_count", copy.ledgers.size()},
