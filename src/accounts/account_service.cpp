@@ -4,29 +4,24 @@
 
 #include <algorithm>
 
+#include "accounts/ledger_checkpoint.h"
 #include "stream/account_shards.h"
 #include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 3;  // A StreamPosition and an array of AccountLedger.
 constexpr Duration kCheckpointRetryInterval = 1s;
-
-/// The name keeps a service from loading a checkpoint that lacks some of its accounts.
-std::string format_checkpoint_name(AccountFilter accounts) {
-  return accounts.selects_all()
-             ? "ledgers"
-             : fmt::format("shard{}of{}.ledgers", accounts.remainder, accounts.modulus);
-}
+constexpr Duration kOtherShardCacheTime = 10s;
 
 }  // namespace
 
 AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
+      disk_{disk},
       table_{context.genesis, AccountShards{context.config}.get_filter(context.node_id)},
       receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
-      checkpoints_{disk, format_checkpoint_name(table_.get_filter()), kCheckpointVersion},
+      checkpoints_{disk, format_checkpoint_name(table_.get_filter()), kLedgerCheckpointVersion},
       saved_sequence_{get_base_sequence(context.genesis)},
       snapshot_count_{
           context.metrics.add_counter("snapshots_served_total", "Account snapshots sent")},
@@ -35,7 +30,7 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
       transfer_count_{context.metrics.add_counter(
           "ledger_transfers_total", "Times that the ledgers were copied from a peer")},
       malformed_count_{add_malformed_counter(context.metrics)} {
-  load_checkpoint(disk);
+  load_checkpoint();
 }
 
 void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -45,7 +40,7 @@ void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
       is_valid = send_snapshots(datagram.source, datagram.payload);
       break;
     case MessageKind::kLedgerTransfer:
-      is_valid = !is_ready_ || send_page(datagram.source, datagram.payload);
+      is_valid = !is_ready_ || send_page(datagram.source, datagram.payload, now.monotonic);
       break;
     case MessageKind::kSnapshotReply:
       on_transfer_reply(datagram, now.monotonic);
@@ -62,6 +57,9 @@ void AccountService::on_poll(ClockReading now) {
   receiver_.on_poll(now.monotonic);
   update_state(now.monotonic);
   run_transfer(now.monotonic);
+  if (now.monotonic >= other_shards_expiry_time_) {
+    other_shards_.clear();
+  }
   load_.observe_sequence(get_applied_sequence(), now.monotonic);
   if (get_applied_sequence() - saved_sequence_ >=
           load_.scale_count(context_.config.stream.ledger_checkpoint_event_count) ||
@@ -82,34 +80,24 @@ MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
 void AccountService::on_stop() { save_checkpoint(); }
 
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
-void AccountService::load_checkpoint(Disk& disk) {
+void AccountService::load_checkpoint() {
   auto checkpoint = checkpoints_.load_newest();
-  // After services were added, the shard that this one had contains its new one. The files of the
-  // new one remain from any earlier time with as many services.
-  for (std::uint32_t count = table_.get_filter().modulus / 2; count > 0 && checkpoint; count /= 2) {
-    auto other =
-        CheckpointStore{disk, format_checkpoint_name({count, context_.node_id.index % count}),
-                        kCheckpointVersion}
-            .load_newest();
-    if (!*checkpoint || (other && *other && (*other)->index > (*checkpoint)->index)) {
-      checkpoint = std::move(other);
-    }
-  }
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
     return;
+  }
+  // This shard's own files may be from an earlier time with as many services.
+  if (auto enclosing = load_enclosing_checkpoint(disk_, table_.get_filter());
+      enclosing && (!*checkpoint || enclosing->index > (*checkpoint)->index)) {
+    *checkpoint = std::move(enclosing);
   }
   if (!*checkpoint || Sequence{(*checkpoint)->index} <= saved_sequence_) {
     return;  // There is none of this generation.
   }
   saved_sequence_ = Sequence{(*checkpoint)->index};
-  LedgerCopy copy{saved_sequence_, saved_sequence_};
-  Bytes payload = (*checkpoint)->payload;
-  const auto position = consume_value<StreamPosition>(payload);
-  const bool is_whole = position && decode_array(payload, copy.ledgers);
-  KESTREL_ASSERT(is_whole, "checkpoint {} ends inside a ledger", saved_sequence_);
-  receiver_.resume_after(saved_sequence_, *position);
-  install_ledgers(copy);
+  const StoredLedgers stored = decode_ledgers(**checkpoint, table_.get_filter());
+  receiver_.resume_after(saved_sequence_, stored.position);
+  install_ledgers(stored.copy);
 }
 
 void AccountService::install_ledgers(const LedgerCopy& copy) {
@@ -174,6 +162,9 @@ void AccountService::run_transfer(MonotonicTime now) {
   if (!transfer_) {
     transfer_.emplace(context_, table_.get_filter().remainder, get_applied_sequence() + 1);
   }
+  if (receiver_.get_fetcher().is_gap_unfillable()) {
+    transfer_->add_other_shards();
+  }
   transfer_->on_poll(now);
 }
 
@@ -208,29 +199,47 @@ bool AccountService::send_snapshots(NodeId destination, Bytes payload) {
   for (const AccountId account_id : request_account_ids_) {
     reply_ledgers_.push_back(table_.get_ledger(account_id));
   }
-  send_ledgers(destination, {.request_time = request->request_time, .is_ready = is_ready_},
+  send_ledgers(destination,
+               {.request_time = request->request_time,
+                .sequence = get_applied_sequence(),
+                .account_count = static_cast<std::uint32_t>(table_.get_ledgers().size()),
+                .is_ready = is_ready_},
                reply_ledgers_);
   return true;
 }
 
-bool AccountService::send_page(NodeId destination, Bytes payload) {
+bool AccountService::send_page(NodeId destination, Bytes payload, MonotonicTime now) {
   const auto request = consume_value<LedgerPageRequest>(payload);
-  if (!request || !payload.empty() || request->ledger_count > kMaxSnapshotCount) {
+  const auto other_shard = consume_value<std::uint32_t>(payload);
+  if (!request || !payload.empty() || request->ledger_count > kMaxSnapshotCount ||
+      other_shard >= table_.get_filter().modulus) {
     return false;
   }
-  std::span<const AccountLedger> ledgers = table_.get_ledgers();
+  const LedgerCopy* const copy = other_shard ? &load_other_shard(*other_shard, now) : nullptr;
+  std::span<const AccountLedger> ledgers = copy != nullptr ? copy->ledgers : table_.get_ledgers();
+  const SnapshotReply header{request->request_time,
+                             copy != nullptr ? copy->first_sequence : get_applied_sequence(),
+                             request->first_index, static_cast<std::uint32_t>(ledgers.size())};
   ledgers = ledgers.subspan(std::min<std::size_t>(request->first_index, ledgers.size()));
-  send_ledgers(destination,
-               {.request_time = request->request_time, .first_index = request->first_index},
-               consume_prefix(ledgers, request->ledger_count));
+  send_ledgers(destination, header, consume_prefix(ledgers, request->ledger_count));
   return true;
+}
+
+/// A split can leave a shard only new services. Without a checkpoint, the copy has sequence 0,
+/// which no transfer accepts.
+const LedgerCopy& AccountService::load_other_shard(std::uint32_t shard, MonotonicTime now) {
+  other_shards_expiry_time_ = now + kOtherShardCacheTime;
+  const auto [entry, is_new] = other_shards_.try_emplace(shard);
+  const AccountFilter accounts{table_.get_filter().modulus, shard};
+  if (const auto checkpoint = is_new ? load_enclosing_checkpoint(disk_, accounts) : std::nullopt) {
+    entry->second = decode_ledgers(*checkpoint, accounts).copy;
+  }
+  return entry->second;
 }
 
 /// Events are applied on this thread too, so the ledgers and their sequence are one atomic cut.
 void AccountService::send_ledgers(NodeId destination, SnapshotReply header,
                                   std::span<const AccountLedger> ledgers) {
-  header.sequence = get_applied_sequence();
-  header.account_count = table_.get_ledgers().size();
   snapshot_count_.add(ledgers.size());
   do {
     const auto part =

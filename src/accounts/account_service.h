@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -34,7 +35,8 @@ class AccountService final : public Node {
   [[nodiscard]] const LedgerTable& get_ledger_table() const { return table_; }
 
  private:
-  void load_checkpoint(Disk& disk);
+  void load_checkpoint();
+  [[nodiscard]] const LedgerCopy& load_other_shard(std::uint32_t shard, MonotonicTime now);
   void install_ledgers(const LedgerCopy& copy);
   void save_checkpoint();
   void update_state(MonotonicTime now);
@@ -42,11 +44,12 @@ class AccountService final : public Node {
   void on_transfer_reply(const Datagram& datagram, MonotonicTime now);
   // These return false if the request is malformed.
   bool send_snapshots(NodeId destination, Bytes payload);
-  bool send_page(NodeId destination, Bytes payload);
+  bool send_page(NodeId destination, Bytes payload, MonotonicTime now);
   void send_ledgers(NodeId destination, SnapshotReply header,
                     std::span<const AccountLedger> ledgers);
 
   NodeContext context_;
+  Disk& disk_;
   LedgerTable table_;
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;
@@ -54,6 +57,8 @@ class AccountService final : public Node {
   /// Reused, because page faults would take longer than the copy.
   std::shared_ptr<ByteBuffer> checkpoint_buffer_ = std::make_shared<ByteBuffer>();
   std::optional<LedgerTransfer> transfer_;
+  std::map<std::uint32_t, LedgerCopy> other_shards_;  // By shard, while their services ask.
+  MonotonicTime other_shards_expiry_time_;
   bool is_ready_ = false;
   bool has_initial_state_ = false;          // From a checkpoint or a transfer.
   std::optional<Sequence> ready_sequence_;  // The stream's end when it was first live.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "stream/account_shards.h"
 #include "stream/send_array.h"
 #include "wire/stream_messages.h"
 
@@ -17,17 +16,28 @@ constexpr std::size_t kWindowSize = 32;
 LedgerTransfer::LedgerTransfer(const NodeContext& context, std::uint32_t shard,
                                Sequence min_sequence)
     : transport_{context.transport},
+      shards_{context.config},
+      shard_{shard},
       min_sequence_{min_sequence},
       page_size_(std::min(kMaxSnapshotCount,
                           get_array_capacity<SnapshotReply, AccountLedger>(context.config))),
       requests_{kWindowSize} {
-  const AccountShards shards{context.config};
-  for (std::size_t index = 0; index < shards.count_copies(shard); ++index) {
-    if (const NodeId source = shards.get_service(shard, index); source != context.node_id) {
+  for (std::size_t index = 0; index < shards_.count_copies(shard); ++index) {
+    if (const NodeId source = shards_.get_service(shard, index); source != context.node_id) {
       sources_.push_back(source);
     }
   }
   requests_.add_request(0);
+}
+
+void LedgerTransfer::add_other_shards() {
+  for (std::uint32_t shard = 0; shard < shards_.get_count(); ++shard) {
+    for (std::size_t index = 0; shard != shard_ && index < shards_.count_copies(shard); ++index) {
+      if (const NodeId source = shards_.get_service(shard, index); !is_source(source)) {
+        sources_.push_back(source);
+      }
+    }
+  }
 }
 
 std::optional<LedgerCopy> LedgerTransfer::on_reply(const Datagram& datagram, MonotonicTime now) {
@@ -64,9 +74,11 @@ void LedgerTransfer::on_poll(MonotonicTime now) {
     std::ranges::rotate(sources_, sources_.begin() + 1);
     source_deadline_ = now + timer_.get_timeout();
   }
+  const bool is_own_shard = shards_.get_service_shard(sources_.front()) == shard_;
   requests_.send_due_requests(now, timer_.get_timeout(), [&](std::uint32_t first_index) {
     transport_.send(sources_.front(), MessageKind::kLedgerTransfer,
-                    to_bytes(LedgerPageRequest{now, first_index, page_size_}), {});
+                    to_bytes(LedgerPageRequest{now, first_index, page_size_}),
+                    is_own_shard ? Bytes{} : to_bytes(shard_));
   });
 }
 

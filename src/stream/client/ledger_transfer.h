@@ -7,6 +7,7 @@
 
 #include "core/node_context.h"
 #include "stream/account_ledger.h"
+#include "stream/account_shards.h"
 #include "stream/client/request_window.h"
 #include "stream/client/retry_timer.h"
 #include "wire/stream_messages.h"
@@ -29,6 +30,10 @@ class LedgerTransfer {
   /// `min_sequence` counts as silent.
   LedgerTransfer(const NodeContext& context, std::uint32_t shard, Sequence min_sequence);
 
+  /// Also asks the other shards' services, which answer from a checkpoint that precedes a split.
+  /// The request then ends with the shard's number, which makes release 0.4.0 ignore it.
+  void add_other_shards();
+
   [[nodiscard]] bool is_source(NodeId node_id) const {
     return std::ranges::find(sources_, node_id) != sources_.end();
   }
@@ -41,6 +46,8 @@ class LedgerTransfer {
   void request_next_page();
 
   Transport& transport_;
+  AccountShards shards_;
+  std::uint32_t shard_;
   Sequence min_sequence_;
   std::vector<NodeId> sources_;  // The first is in use.
   MonotonicTime source_deadline_;
