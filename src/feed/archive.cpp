@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cinttypes>
 #include <cstdio>
+#include <set>
 
 namespace kestrel::feed {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::uint64_t kMaxSegmentSize = 64 << 20;
 constexpr std::uint64_t kMinSegmentCount = 16;  // So that a trim removes a small part.
 constexpr std::uint64_t kMaxQueuedSize = 64 << 20;
+constexpr std::uint64_t kMaxUnsyncedSize = 16 << 20;
+constexpr std::size_t kMaxOverdueReadCount = 16;
 constexpr Duration kRetryInterval = 1s;
 
 std::string format_segment_name(FeedPosition first) {
@@ -175,7 +178,7 @@ void Archive::poll(MonotonicTime now) {
   }
   const bool should_sync = synced_count_ < requested_sync_count_;
   job_ =
-      std::make_shared<Job>(Job{std::exchange(operations_, {}), std::exchange(unsynced_names_, {}),
+      std::make_shared<Job>(Job{std::exchange(operations_, {}), std::exchange(unsynced_writes_, {}),
                                 should_sync ? requested_sync_count_ : 0});
   queued_size_ = 0;
   job_operation_ = disk_.run_task(
@@ -184,30 +187,54 @@ void Archive::poll(MonotonicTime now) {
 
 Result<> Archive::run_job(Disk& disk, Job& job) {
   for (; !job.operations.empty(); job.operations.pop_front()) {
-    const auto& [name, offset, bytes, is_repair] = job.operations.front();
-    if (bytes) {
-      const Result<> result = disk.open_writable_file(name).and_then(
-          [&](const FilePointer& file) { return file->write(offset, *bytes); });
-      KESTREL_RETURN_IF_ERROR(is_repair ? Result<>{} : result);
-      job.unsynced_names.insert(name);
-    } else {
-      KESTREL_RETURN_IF_ERROR(disk.unlink_file(name));
-      job.unsynced_names.erase(name);
+    const Operation& operation = job.operations.front();
+    if (!operation.bytes) {
+      KESTREL_RETURN_IF_ERROR(disk.unlink_file(operation.name));
+      std::erase_if(job.unsynced_writes,
+                    [&](const Operation& write) { return write.name == operation.name; });
+      continue;
+    }
+    Result<> result =
+        disk.open_writable_file(operation.name).and_then([&](const FilePointer& file) {
+          return file->write(operation.offset, *operation.bytes);
+        });
+    if (result) {
+      job.unsynced_writes.push_back(operation);
+    } else if (!operation.is_repair) {
+      return result;
     }
   }
-  while (job.sync_count != 0 && !job.unsynced_names.empty()) {
-    const auto file = disk.open_writable_file(*job.unsynced_names.begin());
-    KESTREL_RETURN_IF_ERROR(file);
-    KESTREL_RETURN_IF_ERROR((*file)->sync());
-    (*file)->evict_cache((*file)->get_size().value_or(0));
-    job.unsynced_names.erase(job.unsynced_names.begin());
+  std::uint64_t unsynced_size = 0;
+  for (const Operation& write : job.unsynced_writes) {
+    unsynced_size += write.bytes->size();
+  }
+  if (job.sync_count == 0 && unsynced_size < kMaxUnsyncedSize) {
+    return {};
+  }
+  std::deque<Operation> writes = std::exchange(job.unsynced_writes, {});
+  Result<> result = sync_writes(disk, writes);
+  if (!result) {
+    job.operations = std::move(writes);
+  }
+  return result;
+}
+
+Result<> Archive::sync_writes(Disk& disk, const std::deque<Operation>& writes) {
+  std::set<std::string> synced_names;
+  for (const Operation& write : writes) {
+    if (synced_names.insert(write.name).second) {
+      const auto file = disk.open_writable_file(write.name);
+      KESTREL_RETURN_IF_ERROR(file);
+      KESTREL_RETURN_IF_ERROR((*file)->sync());
+      (*file)->evict_cache((*file)->get_size().value_or(0));
+    }
   }
   return {};
 }
 
 void Archive::finish_job(MonotonicTime now) {
   const std::shared_ptr<Job> job = std::exchange(job_, nullptr);
-  unsynced_names_ = std::move(job->unsynced_names);
+  unsynced_writes_ = std::move(job->unsynced_writes);
   if (job->result) {
     synced_count_ = std::max(synced_count_, job->sync_count);
     retry_time_.reset();
@@ -248,30 +275,69 @@ ByteBuffer Archive::read_encoded(FeedPosition position) {
   if (const SharedBytes bytes = entry.unwritten_bytes.lock()) {
     return *bytes;
   }
-  ByteBuffer bytes(entry.size);
   const std::string name = format_segment_name(segment->first);
   const FeedPosition first{position.day_number, entry.first_number};
-  const auto size = disk_.open_file(name).and_then(
-      [&](const FilePointer& file) { return file->read(entry.offset, bytes); });
-  if (!size && disk_.has_file(name) != false) {
+  std::optional<ReadOutcome> result = read_entry(first, name, entry);
+  if (!result) {
+    return {};
+  }
+  if (result->error) {
     error_count_.add();
     const std::uint64_t end_number =
         next_entry == entries.end() ? segment->second.end_number : next_entry->first_number;
     if (unreadable_chunks_.emplace(first, end_number).second) {
-      spdlog::warn("cannot read feed message {}: {}", first.message_number, size.error().message);
+      spdlog::warn("cannot read feed message {}: {}", first.message_number, result->error->message);
     }
     return {};
   }
   unreadable_chunks_.erase(first);
-  const auto header = Chunk::check_encoded(bytes, genesis_id_);
+  const auto header = Chunk::check_encoded(result->bytes, genesis_id_);
   if (header && header->first == first) {
-    return bytes;
+    return std::move(result->bytes);
   }
   error_count_.add();
   spdlog::warn("removing the feed's segment {}: {}", name,
                header ? "a chunk has the wrong position" : header.error().message);
   remove_segment(segment);
   return {};
+}
+
+/// The caller's thread also takes the engine's records, which a stalled read must not delay.
+std::optional<Archive::ReadOutcome> Archive::read_entry(FeedPosition first, const std::string& name,
+                                                        const Entry& entry) {
+  if (auto read = overdue_reads_.extract(first)) {
+    if (read.mapped().wait_for(0s) == std::future_status::ready) {
+      return read.mapped().get();
+    }
+    overdue_reads_.insert(std::move(read));
+    return std::nullopt;
+  }
+  if (!disk_.is_complete(overdue_operation_)) {
+    return std::nullopt;
+  }
+  const auto task = std::make_shared<std::packaged_task<ReadOutcome()>>(
+      [&disk = disk_, name, offset = entry.offset, size = entry.size]() {
+        ReadOutcome outcome{ByteBuffer(size)};
+        const auto count = disk.open_file(name).and_then(
+            [&](const FilePointer& file) { return file->read(offset, outcome.bytes); });
+        if (!count && disk.has_file(name) != false) {
+          outcome.error = count.error();
+        }
+        return outcome;
+      });
+  auto result = task->get_future();
+  const DiskOperation operation = disk_.run_task([task] { (*task)(); }, DiskQueue::kRead);
+  if (!read_timeout_) {
+    disk_.wait_for(operation);
+  } else if (result.wait_for(*read_timeout_) != std::future_status::ready) {
+    if (overdue_reads_.size() == kMaxOverdueReadCount) {
+      overdue_reads_.erase(overdue_reads_.begin());
+    }
+    overdue_reads_.emplace(first, std::move(result));
+    overdue_operation_ = operation;
+    return std::nullopt;
+  }
+  return result.get();
 }
 
 std::optional<Chunk> Archive::read_chunk(FeedPosition position) {
@@ -324,6 +390,7 @@ Archive::Segments::const_iterator Archive::find_segment(FeedPosition position) c
 void Archive::remove_segment(Segments::const_iterator segment) {
   operations_.push_back({.name = format_segment_name(segment->first)});
   size_ -= segment->second.get_size();
+  overdue_reads_.clear();  // Their files may be replaced.
   unreadable_chunks_.erase(
       unreadable_chunks_.lower_bound(segment->first),
       unreadable_chunks_.lower_bound({segment->first.day_number, segment->second.end_number}));

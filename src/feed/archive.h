@@ -1,10 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "core/metrics.h"
 #include "core/time.h"
@@ -16,7 +16,7 @@ namespace kestrel::feed {
 /// A replica's encoded chunks of the current and the previous session, in segment files. A segment
 /// holds consecutive chunks, and no two chunks overlap. A chunk that is lost leaves a hole, and
 /// never an error: the peers have it too. So does one that is unreadable, but it stays stored,
-/// because the peers' reads may fail at the same time. Writes run as disk tasks; reads block.
+/// because the peers' reads may fail at the same time. Reads and writes run as disk tasks.
 class Archive {
  public:
   struct Range {
@@ -35,12 +35,14 @@ class Archive {
   void start_session(std::uint64_t day_number);
   /// The oldest segments are removed to stay within `max_size` bytes.
   void set_max_size(std::uint64_t max_size);
+  /// A read then blocks for at most `timeout`, and not at all while an earlier one is overdue.
+  void set_read_timeout(Duration timeout) { read_timeout_ = timeout; }
   /// Makes the chunks so far durable. get_synced_count then reaches the result.
   [[nodiscard]] std::uint64_t request_sync() { return ++requested_sync_count_; }
   void poll(MonotonicTime now);
 
   /// Returns the encoded chunk that has `position`, or else the session's next one, or no bytes.
-  /// Removes the segment of a corrupt one.
+  /// Removes the segment of a corrupt one. Blocks. After a timeout, a later call gets the chunk.
   [[nodiscard]] ByteBuffer read_encoded(FeedPosition position);
   /// Likewise, but only the chunk that has `position`.
   [[nodiscard]] std::optional<Chunk> read_chunk(FeedPosition position);
@@ -84,14 +86,24 @@ class Archive {
     bool is_repair = false;  // A write over a bad sector may fail for good, so it is not repeated.
   };
 
+  struct ReadOutcome {
+    ByteBuffer bytes;  // Zeros if the file is gone.
+    std::optional<Error> error;
+  };
+
   struct Job {
     std::deque<Operation> operations;  // The task removes each one that succeeds.
-    std::set<std::string> unsynced_names;
+    /// A failed sync may drop the written pages, so these writes are then repeated.
+    std::deque<Operation> unsynced_writes;
     std::uint64_t sync_count = 0;  // 0 unless it syncs.
     Result<> result;
   };
 
   [[nodiscard]] static Result<> run_job(Disk& disk, Job& job);
+  [[nodiscard]] static Result<> sync_writes(Disk& disk, const std::deque<Operation>& writes);
+  /// Returns std::nullopt while the disk has not answered.
+  [[nodiscard]] std::optional<ReadOutcome> read_entry(FeedPosition first, const std::string& name,
+                                                      const Entry& entry);
   [[nodiscard]] Result<> load_segments(FeedPosition end);
   [[nodiscard]] Result<> load_segment(FeedPosition first, FeedPosition end);
   void rewrite_chunk(const Chunk& chunk, const SharedBytes& bytes);
@@ -108,13 +120,16 @@ class Archive {
   std::uint64_t size_ = 0;
   /// The chunks whose last read has failed: their end numbers by their first positions.
   std::map<FeedPosition, std::uint64_t> unreadable_chunks_;
+  std::optional<Duration> read_timeout_;
+  DiskOperation overdue_operation_;  // The last read that has timed out.
+  std::map<FeedPosition, std::future<ReadOutcome>> overdue_reads_;  // By their chunks.
   std::optional<FeedPosition> load_end_;  // Set while load_chunks must be repeated.
   MonotonicTime load_retry_time_;
   std::uint64_t day_number_ = 0;  // Of the last start_session.
 
   std::deque<Operation> operations_;  // Not in a job yet.
   std::uint64_t queued_size_ = 0;     // Of their bytes.
-  std::set<std::string> unsynced_names_;
+  std::deque<Operation> unsynced_writes_;
   std::shared_ptr<Job> job_;
   DiskOperation job_operation_;
   std::optional<MonotonicTime> retry_time_;

@@ -16,6 +16,8 @@ constexpr Duration kIdleInterval = 1s;
 /// After so many datagrams or connection events the thread pauses, which bounds a flood's cost.
 constexpr int kMaxInputCount = 128;
 constexpr Duration kInputPause = 1ms;
+/// Of a read of the archive. A request that waits longer gets no reply, and is repeated.
+constexpr Duration kReadTimeout = 100ms;
 constexpr int kReceiveBufferBytes = 1 << 20;
 /// A reply to a lower port could start an exchange with a service there.
 constexpr std::uint16_t kMinSourcePort = 1024;
@@ -58,6 +60,7 @@ Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& c
   result->disk_ = std::move(*disk);
   FeedStore& store =
       result->store_.emplace(context, *result->disk_, deployment.feed.retention_bytes);
+  store.get_archive().set_read_timeout(kReadTimeout);
   result->requests_.emplace(store, deployment.feed.requests_per_second, context.metrics);
   result->snapshots_.emplace(store, *result->tcp_server_,
                              std::bind_front(&ServingThread::is_allowed, result.get()),

@@ -189,6 +189,36 @@ TEST(FeedStoreTest, NoFailedCallOfALoadOrReadLosesAMessage) {
   }
 }
 
+TEST(FeedStoreTest, StalledReadDelaysNoRecordAndAnswersALaterRequest) {
+  TestReplica replica;
+  replica.add_until(40'000);
+  replica.sync();
+  replica.restart_at({1, 40'000});
+  replica.store->get_archive().set_read_timeout(1ms);
+  replica.disk.set_manual_completion(true);
+  for (const std::uint64_t number : {1, 1, 20'000}) {
+    EXPECT_EQ(replica.store->load_chunk({1, number}), nullptr);
+  }
+  EXPECT_EQ(replica.disk.get_pending_count(), 1);
+  EXPECT_EQ(replica.store->find_first_complete_number(), 1);
+  replica.disk.complete_all_operations();
+  EXPECT_NE(replica.store->load_chunk({1, 1}), nullptr);
+}
+
+TEST(FeedStoreTest, WritesOfAFailedSyncAreRepeated) {
+  TestReplica replica;
+  replica.add_until(20'000);
+  replica.disk.set_sync_failure(true);
+  replica.sync();
+  replica.disk.set_sync_failure(false);
+  replica.now += 1s;
+  replica.poll();
+  ASSERT_EQ(replica.store->get_synced_position(), (FeedPosition{1, 20'000}));
+  replica.disk.lose_power();
+  replica.restart_at({1, 20'000});
+  EXPECT_THAT(replica.list_ranges(), ElementsAre(Pair(1, 20'000)));
+}
+
 TEST(FeedStoreTest, UsesNoMessageOfAnotherCluster) {
   TestReplica replica;
   TestReplica peer;
