@@ -18,6 +18,9 @@ namespace {
 
 constexpr const char* kReserveFileName = "reserved-space";
 constexpr std::size_t kReserveSize = 256 << 10;
+constexpr std::uint64_t kMaxLineSize = 2 * AuditStore::kChunkSize;
+static_assert(kMaxAdminBatchSize * std::size("4294967295") + (1 << 20) <= kMaxLineSize,
+              "a line must hold an import's kAccountRangesKey");
 
 /// Returns what follows `prefix`, which is a record without its closing brace.
 std::string format_checksum(std::string_view prefix) {
@@ -222,6 +225,9 @@ Result<std::string> AuditStore::read_lines(const std::string& file_name,
     return make_error("audit file \"{}\" has no line at offset {}", file_name, offset);
   }
   auto text = read_range(file_name, offset, std::min(size, offset + kChunkSize));
+  if (text && text->find('\n') == std::string::npos) {
+    text = read_range(file_name, offset, std::min(size, offset + kMaxLineSize));
+  }
   KESTREL_RETURN_IF_ERROR(text);
   text->resize(measure_lines(*text, [&](std::string_view line) {
     return is_valid_line(line) && !is_changed_line(file_name, line);
@@ -274,16 +280,22 @@ AuditStore::Order AuditStore::get_order(const Json& record) {
 AuditStore::Order AuditStore::get_list_order(const Json& record) {
   const Order order = get_order(record);
   const auto sequence = record.find("sequence");
+  // An import that has changed nothing has the sequence 0.
   return sequence != record.end() && sequence->is_number() && record.at("outcome") == "applied" &&
-                 *sequence < order.first
+                 *sequence != 0 && *sequence < order.first
              ? Order{sequence->get<std::uint64_t>(), 0}
              : order;
 }
 
 Result<> AuditStore::recover_file(const std::filesystem::directory_entry& entry) {
   const std::uint64_t size = entry.file_size();
-  const std::uint64_t tail_offset = size - std::min(size, kChunkSize);
-  const auto tail = read_range(entry.path().filename(), tail_offset, size);
+  // The tail has to hold the last whole line, and a torn one after it.
+  std::uint64_t tail_offset = size - std::min(size, kChunkSize);
+  auto tail = read_range(entry.path().filename(), tail_offset, size);
+  if (tail && tail_offset > 0 && tail->find('\n') == tail->rfind('\n')) {
+    tail_offset = size - std::min(size, 2 * kMaxLineSize + 1);
+    tail = read_range(entry.path().filename(), tail_offset, size);
+  }
   KESTREL_RETURN_IF_ERROR(tail);
   const std::uint64_t valid_size = tail_offset + (tail->rfind('\n') + 1);
   if (valid_size < size) {

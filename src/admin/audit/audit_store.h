@@ -23,7 +23,7 @@ class AuditStore {
   /// Version 2 added "order". Records of version 1 come first, and are ordered by time.
   /// Version 3 ends each line with its "checksum", and identifies an "attempt" across files.
   static constexpr int kFormatVersion = 3;
-  /// Of one read. It holds a whole line and a torn one; that of an import has up to 1.1 MB.
+  /// Of one read. Twice this size holds the longest line, that of an import of 400,000 accounts.
   static constexpr std::uint64_t kChunkSize = 3 << 20;
 
   /// Returns whether `line`, with or without its newline, is an intact record of a known version.
@@ -53,7 +53,7 @@ class AuditStore {
   [[nodiscard]] const std::string& get_own_file_name() const { return own_file_name_; }
   /// Sizes cover whole lines, which are durable except in this process's own file.
   [[nodiscard]] FileSizes get_file_sizes() const;
-  /// Returns intact lines from `offset`, kChunkSize at most. Fails if the first is corrupt.
+  /// Returns intact lines from `offset`, twice kChunkSize at most. Fails if the first is corrupt.
   [[nodiscard]] Result<std::string> read_lines(const std::string& file_name,
                                                std::uint64_t offset) const;
   /// Durably appends another node's `lines`. Does nothing unless the local copy ends at `offset`.

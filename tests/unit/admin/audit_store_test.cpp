@@ -6,6 +6,7 @@
 #include <random>
 
 #include "support/scratch_files.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::admin {
 namespace {
@@ -39,6 +40,30 @@ class AuditStoreTest : public ScratchFilesTest {
     return outcomes;
   }
 };
+
+TEST_F(AuditStoreTest, LineOfTheLargestImportIsCopiedAndRecovered) {
+  const std::string padding(kMaxAdminBatchSize * std::size("4294967295"), '1');
+  const auto source = open_store("a", "a.jsonl");
+  auto destination = open_store("b", "b.jsonl");
+  ASSERT_TRUE(write_record(*source, 1, {{"time", "1"}, {"outcome", "first"}, {"text", padding}}));
+  ASSERT_NO_FATAL_FAILURE(copy_own_file(*source, *destination));
+
+  destination.reset();
+  std::ofstream{directory_ / "b" / "a.jsonl", std::ios::app} << padding;  // A torn line.
+  destination = open_store("b", "c.jsonl");
+  EXPECT_EQ(destination->get_file_sizes(), source->get_file_sizes());
+  ASSERT_TRUE(write_record(*destination, 1, {{"time", "0"}, {"outcome", "second"}}));
+  EXPECT_THAT(read_outcomes(*destination), ElementsAre("first", "second"));
+}
+
+TEST_F(AuditStoreTest, ActionWithoutAnEventIsListedAtItsCompletion) {
+  const auto store = open_store("a", "a.jsonl");
+  for (const std::uint64_t sequence : {5, 0}) {
+    ASSERT_TRUE(write_record(*store, store->allocate_number(),
+                             {{"time", "1"}, {"outcome", "applied"}, {"sequence", sequence}}));
+  }
+  EXPECT_EQ(store->read_records(Json::object(), 1).value().at(0).at("sequence"), 0);
+}
 
 TEST_F(AuditStoreTest, OutcomeSupersedesItsAttemptAndFilterMatchesWholeValues) {
   const auto store = open_store("a", "a.jsonl");
