@@ -177,6 +177,10 @@ Database::Database(const std::filesystem::path& path, Durability durability)
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};
   }
+  // It has no schema version, so that an adapter of 0.4.0 still opens the file.
+  connection_.exec(
+      "CREATE TABLE IF NOT EXISTS drop_copy_accounts "
+      "(username, account_id, PRIMARY KEY (username, account_id)) WITHOUT ROWID");
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) {
     throw std::system_error{errno, std::generic_category(), "stat"};

@@ -99,6 +99,33 @@ def test_drop_copy_has_the_trading_sessions_reports_and_only_the_firms(cluster, 
     copy.expect_message(ExecType=0, ClOrdID="next", OrderQty=5)
 
 
+def test_drop_copy_reports_an_account_that_left_the_firm_during_its_absence(cluster, desk,
+                                                                            fix_adapter, drop_copy):
+    desk.run_command("account create 5001 --firm ACME")
+    copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
+    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    session.enter_order(1, client_order_id="first")
+    copy.expect_message(ExecType=0, ClOrdID="first")
+    copy.log_out()
+    copy.close()
+    drop_copy.stop_process(signal.SIGTERM)
+
+    fix_adapter.start_initiator().wait_for_logon().enter_order(LONG_ID)
+    for command in ["account kill 5001", "account close 5001", "account create 5002 --firm ACME",
+                    "login delete U00001", "firm create RIVAL", "account set-firm 1 RIVAL"]:
+        desk.run_command(command)
+    session.enter_order(1, client_order_id="second")
+    drop_copy.start_process()
+    copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
+    news = copy.expect_message(MsgType="B", Headline="history_unavailable")
+    assert news["Text"].endswith(": 1")
+    copy.expect_message(ExecType=0, ClOrdID="second")
+
+    rival = desk.create_operator("rival", "viewer", "RIVAL")
+    assert [row["username"] for row in rival.export_orders()] == [""]  # Only Accepted.
+    assert "U00001" in [row["username"] for row in desk.export_orders()]
+
+
 def test_drop_copy_has_the_client_order_id_of_an_unchanged_replace(cluster, fix_adapter, drop_copy):
     copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
     trader = fix_adapter.start_initiator().wait_for_logon()

@@ -142,7 +142,8 @@ HttpResponse make_response(OrderPage page) {
                         .headers = {{"Content-Type", page.content_type},
                                     {kCursorHeader, page.cursor},
                                     {kAtEndHeader, page.is_at_end ? "true" : "false"},
-                                    {kWarningHeader, page.warning}}};
+                                    {kWarningHeader, page.warning},
+                                    {kAccountHashHeader, page.account_hash}}};
   std::erase_if(response.headers, [](const auto& header) { return header.second.empty(); });
   return response;
 }

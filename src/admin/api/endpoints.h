@@ -31,10 +31,13 @@ struct OrderPage {
   std::string cursor;      // For the next page. Empty in the last one.
   bool is_at_end = false;  // The next page has only events that are yet to happen.
   std::string warning;     // With `follow`: why an engine's events are delayed.
+  /// With `follow`, for a firm's operator: changes whenever the firm's accounts do.
+  std::string account_hash;
 };
 inline constexpr const char* kCursorHeader = "Kestrel-Cursor";
 inline constexpr const char* kAtEndHeader = "Kestrel-At-End";
 inline constexpr const char* kWarningHeader = "Kestrel-Warning";
+inline constexpr const char* kAccountHashHeader = "Kestrel-Account-Hash";
 
 struct CsvFile {
   std::string text;

@@ -32,7 +32,7 @@ std::vector<Endpoint> make_order_endpoints() {
        "Export every order event of a day in time order",
        kQuery,
        kViewFirm,
-       export_orders,
+       export_orders_with_account_hash,
        {{"day_number", std::uint32_t{}, "The trading day (default: the current one)"},
         account,
         firm,

@@ -1,5 +1,7 @@
 #include "admin/queries/order_queries.h"
 
+#include <xxhash.h>
+
 #include <ranges>
 
 #include "admin/queries/engine_record.h"
@@ -129,6 +131,22 @@ bool EventFilter::is_visible(const OrderEvent& event) const {
   return (!account_ids_ || std::ranges::binary_search(*account_ids_, event.account_id)) &&
          !(event.type == OrderEventType::kLabeled &&
            foreign_usernames_.contains(event.label.username));
+}
+
+ApiResult<OrderPage> export_orders_with_account_hash(Call& call) {
+  auto page = export_orders(call);
+  const Caller& caller = call.get_caller();
+  if (!page || !caller.has_firm() || call.find_value<AccountId>("account_id") ||
+      !call.find_value<bool>("follow").value_or(false)) {
+    return page;
+  }
+  // The directory is at least as new as the accounts that the page has selected.
+  const auto ids =
+      call.get_cluster().get_firm_directory().list_accounts(call, caller.firm_id, Sequence{});
+  KESTREL_RETURN_IF_ERROR(ids);
+  page->account_hash =
+      fmt::format("{:016x}", XXH3_64bits(ids->data(), std::span{*ids}.size_bytes()));
+  return page;
 }
 
 ApiResult<Json> list_open_orders(Call& call) {

@@ -31,5 +31,7 @@ ApiResult<Json> list_rejects(Call& call);
 ApiResult<Json> show_record_coverage(Call& call);
 ApiResult<Json> archive_record(Call& call);
 ApiResult<OrderPage> export_orders(Call& call);
+/// Lets a drop copy notice that an account has left its firm.
+ApiResult<OrderPage> export_orders_with_account_hash(Call& call);
 
 }  // namespace kestrel::admin

@@ -24,7 +24,8 @@ void DropCopySession::reset_foreign_state(Database& database, const RecordAccess
   if (is_foreign) {
     for (const char* sql :
          {"DELETE FROM sessions WHERE username = ?", "DELETE FROM messages WHERE username = ?",
-          "DELETE FROM deferred_messages WHERE username = ?"}) {
+          "DELETE FROM deferred_messages WHERE username = ?",
+          "DELETE FROM drop_copy_accounts WHERE username = ?"}) {
       database.execute_statement(sql, access.operator_name);
     }
   }
@@ -63,6 +64,12 @@ void DropCopySession::load_state() {
     stream >> state_.positions[key].first >> state_.positions[key].second;
   }
   saved_state_ = state_;
+  FirmAccounts accounts;
+  context_.database.query_rows(
+      "SELECT account_id FROM drop_copy_accounts WHERE username = ? ORDER BY account_id",
+      [&](SQLite::Statement& row) { read_columns(row, accounts.ids.emplace_back()); },
+      access_.operator_name);
+  accounts_ = std::make_shared<FirmAccounts>(std::move(accounts));
 }
 
 void DropCopySession::save_state() {
@@ -127,6 +134,9 @@ void DropCopySession::process_slice() {
 void DropCopySession::poll_call() {
   if (!page_ && call_.valid() && !is_running(call_)) {
     RecordResult<RecordedPage> page = call_.get();
+    if (page && page->changed_accounts) {
+      on_accounts_changed(*page->changed_accounts);
+    }
     if (call_run_number_ != state_.run_number) {
       // The day has restarted.
     } else if (page) {
@@ -141,9 +151,39 @@ void DropCopySession::poll_call() {
   if (!call_.valid() && context_.now.monotonic >= call_time_ &&
       (!page_ || !page_->cursor.empty())) {
     call_run_number_ = state_.run_number;
-    call_ = std::async(std::launch::async, &RecordClient::fetch_page, &client_, state_.day_number,
-                       page_ ? page_->cursor : state_.cursor, /*should_follow=*/true);
+    const auto fetch_page = [&client = client_, accounts = accounts_, day = state_.day_number,
+                             cursor = page_ ? page_->cursor : state_.cursor] {
+      return client.fetch_page(day, cursor, /*should_follow=*/true).and_then([&](auto page) {
+        return client.add_changed_accounts(*accounts, std::move(page));
+      });
+    };
+    call_ = std::async(std::launch::async, fetch_page);
   }
+}
+
+// The record selects the firm's current accounts, so the others' unsent events are lost to it.
+void DropCopySession::on_accounts_changed(FirmAccounts accounts) {
+  constexpr std::size_t kMaxIdsPerNews = 100;
+  for (std::span<const AccountId> ids = accounts.removed_ids; !ids.empty();) {
+    const auto part = ids.first(std::min(ids.size(), kMaxIdsPerNews));
+    ids = ids.subspan(part.size());
+    engine_.send_report(
+        make_news("history_unavailable",
+                  fmt::format("these accounts have left the firm, and no further event of theirs "
+                              "follows, also from before that: {}",
+                              fmt::join(part, " "))));
+  }
+  const auto update_rows = [&](const char* sql, const auto& ids, const auto& skipped_ids) {
+    for (const AccountId id : ids) {
+      if (!std::ranges::binary_search(skipped_ids, id)) {
+        context_.database.execute_statement(sql, access_.operator_name, id);
+      }
+    }
+  };
+  update_rows("DELETE FROM drop_copy_accounts WHERE username = ? AND account_id = ?",
+              accounts_->ids, accounts.ids);
+  update_rows("INSERT INTO drop_copy_accounts VALUES (?, ?)", accounts.ids, accounts_->ids);
+  accounts_ = std::make_shared<FirmAccounts>(std::move(accounts));
 }
 
 void DropCopySession::on_record_error(const RecordError& error) {

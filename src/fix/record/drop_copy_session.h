@@ -62,6 +62,8 @@ class DropCopySession final : SessionListener {
   void load_state();
   void start_day(std::uint32_t day_number);
   void poll_call();
+  /// Tells the client of those that have left the firm, and stores the others.
+  void on_accounts_changed(FirmAccounts accounts);
   void on_record_error(const RecordError& error);
   void set_delay_cause(const std::string& cause);
   void process_event(const RecordedEvent& event);
@@ -73,6 +75,7 @@ class DropCopySession final : SessionListener {
   SessionEngine engine_;
   State state_;
   State saved_state_;
+  std::shared_ptr<const FirmAccounts> accounts_;  // Shared with `call_`.
   std::optional<EventTranslator> translator_;
   std::optional<RecordedPage> page_;
   std::size_t next_event_index_ = 0;   // In `page_`.

@@ -105,7 +105,8 @@ RecordedEvent parse_event(const json& row) {
 RecordedPage parse_page(const HttpResponse& response) {
   RecordedPage page{.cursor = response.get_header_value("Kestrel-Cursor"),
                     .is_at_end = response.get_header_value("Kestrel-At-End") == "true",
-                    .warning = response.get_header_value("Kestrel-Warning")};
+                    .warning = response.get_header_value("Kestrel-Warning"),
+                    .account_hash = response.get_header_value("Kestrel-Account-Hash")};
   std::istringstream lines{response.body};
   for (std::string line; std::getline(lines, line);) {
     page.events.push_back(parse_event(json::parse(line)));
@@ -161,6 +162,39 @@ RecordResult<RecordedPage> RecordClient::fetch_page(std::uint32_t day_number,
     parameters.emplace("cursor", cursor);
   }
   return fetch_value<RecordedPage>(format_target("/api/v1/orders/export", parameters), parse_page);
+}
+
+RecordResult<RecordedPage> RecordClient::add_changed_accounts(const FirmAccounts& previous,
+                                                              RecordedPage page) {
+  if (page.account_hash.empty() || page.account_hash == previous.hash) {
+    return page;
+  }
+  auto accounts =
+      fetch_value<FirmAccounts>("/api/v1/account/list", [&](const HttpResponse& response) {
+        FirmAccounts result{page.account_hash};
+        for (const json body = json::parse(response.body); const json& row : body.at("accounts")) {
+          result.ids.push_back(row.at("account_id"));
+        }
+        return result;
+      });
+  KESTREL_RETURN_IF_ERROR(accounts);
+  constexpr int kNotFoundStatus = 404;
+  for (const AccountId id : previous.ids) {
+    if (std::ranges::binary_search(accounts->ids, id)) {
+      continue;
+    }
+    // The list also omits a closed account, which the firm still has.
+    const auto status = fetch_value<bool>(fmt::format("/api/v1/account/balance?account_id={}", id),
+                                          [](const HttpResponse&) { return true; });
+    if (!status && status.error().http_status != kNotFoundStatus) {
+      return tl::unexpected{status.error()};
+    }
+    if (!status) {
+      accounts->removed_ids.push_back(id);
+    }
+  }
+  page.changed_accounts = std::move(*accounts);
+  return page;
 }
 
 }  // namespace kestrel::fix

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/result.h"
@@ -45,11 +46,20 @@ struct RecordedEvent {
   std::string label;
 };
 
+/// The open accounts of the operator's firm.
+struct FirmAccounts {
+  std::string hash;                    // As RecordedPage::account_hash.
+  std::vector<AccountId> ids;          // Ascending.
+  std::vector<AccountId> removed_ids;  // Those that have left the firm since the previous list.
+};
+
 struct RecordedPage {
   std::vector<RecordedEvent> events;
   std::string cursor;      // Empty in the last page.
   bool is_at_end = false;  // The next page has only events that are yet to happen.
   std::string warning;
+  std::string account_hash;  // Changes with the firm's accounts. Empty for the venue.
+  std::optional<FirmAccounts> changed_accounts;  // Set by add_changed_accounts.
 };
 
 struct RecordAccess {
@@ -78,6 +88,9 @@ class RecordClient {
   [[nodiscard]] RecordResult<RecordedPage> fetch_page(std::uint32_t day_number,
                                                       const std::string& cursor,
                                                       bool should_follow);
+  /// Lists the firm's accounts if they are not `previous` in `page`.
+  [[nodiscard]] RecordResult<RecordedPage> add_changed_accounts(const FirmAccounts& previous,
+                                                                RecordedPage page);
 
  private:
   template <typename Value>

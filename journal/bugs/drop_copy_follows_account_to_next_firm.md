@@ -1,0 +1,20 @@
+# drop_copy_follows_account_to_next_firm: A drop copy silently lost the trades of an account that left the firm
+
+Status: fixed, with the limit under Cost
+
+Found by: a model tester.
+
+Symptom: While both firms' clients were away, an account traded and moved. The old firm got neither the reports nor
+News. The new firm got them with the old firm's username and ClOrdID.
+
+Cause: Each page selects the firm's current accounts, and nothing compared them with the earlier ones.
+
+Fix: A followed page has a hash of the firm's accounts. When it changes, the adapter lists them, compares them with
+those that it has stored, and sends News `history_unavailable` for each that has left. The new firm still gets the
+account's unsent events, because its fills of the day move with it, but without the old firm's
+[labels](rejects_show_previous_firms_login.md).
+
+Test: `test_drop_copy_reports_an_account_that_left_the_firm_during_its_absence`.
+
+Cost: One `account list` at each logon and each change. The state directory has one more table, which 0.4.0 ignores. An
+account that both joins and leaves within one absence is not noticed.
