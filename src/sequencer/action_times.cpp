@@ -20,6 +20,12 @@ std::uint64_t pack_name(const Name& name) {
   return value;
 }
 
+bool changes_phase(const StreamEvent& event) {
+  const TradingAction::Kind kind = event.get_body<TradingAction>().kind;
+  return event.type == kTradingAction &&
+         (kind == TradingAction::Kind::kCall || kind == TradingAction::Kind::kUncross);
+}
+
 }  // namespace
 
 void ActionTimes::on_view_started(const ViewGap& gap) {
@@ -52,6 +58,25 @@ bool ActionTimes::precedes_subject(const AdminRequest& request, LogTime issue_ti
     setting->field = to_underlying(InstrumentChange::kDelist);
   }
   return is_changed_since(*setting, issue_time);
+}
+
+bool ActionTimes::precedes_other_scope(const StreamEvent& event, LogTime issue_time) const {
+  return changes_phase(event) &&
+         is_changed_since(make_scope_setting(!event.get_body<TradingScope>().is_market()),
+                          issue_time);
+}
+
+void ActionTimes::record_scope(const StreamEvent& event, LogTime issue_time, LogTime entry_time,
+                               Duration uncertainty) {
+  if (!changes_phase(event)) {
+    return;
+  }
+  const Setting setting = make_scope_setting(event.get_body<TradingScope>().is_market());
+  // The actions on different instruments apply in any order.
+  if (const LogTime time = find_latest_issue_time(issue_time, read_clock(entry_time), uncertainty);
+      !is_changed_since(setting, time)) {
+    set_time(setting, time);
+  }
 }
 
 bool ActionTimes::is_changed_since(const Setting& setting, LogTime issue_time) const {

@@ -33,6 +33,12 @@ class ActionTimes {
   /// created by an action that was issued later. For an instrument's addition, whether its symbol
   /// was delisted by one.
   [[nodiscard]] bool precedes_subject(const AdminRequest& request, LogTime issue_time) const;
+  /// Returns whether `event` is a call or an uncross of the market that precedes one of an
+  /// instrument, or the reverse. Both scopes change the instrument's phase.
+  [[nodiscard]] bool precedes_other_scope(const StreamEvent& event, LogTime issue_time) const;
+  /// As record_action, for precedes_other_scope. Ignores any other `event`.
+  void record_scope(const StreamEvent& event, LogTime issue_time, LogTime entry_time,
+                    Duration uncertainty);
   /// As record_action, for the `event` that has created an account, a firm or a login.
   void record_creation(const StreamEvent& event, LogTime issue_time, LogTime entry_time,
                        Duration uncertainty);
@@ -64,6 +70,10 @@ class ActionTimes {
   static constexpr EventType kMarketOpenType = EventType::kFilledReset;
 
   [[nodiscard]] static std::vector<Setting> list_settings(const AdminRequest& request);
+  /// Returns the entry for the newest call or uncross of the market, or of any instrument.
+  [[nodiscard]] static Setting make_scope_setting(bool is_market) {
+    return {.type = EventType::kTradingAction, .field = is_market};
+  }
   /// Returns the entry for the creation of the subject of `event`, if it has a subject.
   [[nodiscard]] static std::optional<Setting> find_creation(const StreamEvent& event);
   [[nodiscard]] bool is_changed_since(const Setting& setting, LogTime issue_time) const;

@@ -468,6 +468,7 @@ bool AdminProcessor::is_superseded(const AdminRequest& request) const {
            action_times_.precedes_subject(account_request, issue_time);
   };
   return is_superseded_for(request.event.account_id) ||
+         action_times_.precedes_other_scope(request.event, issue_time) ||
          (moves_linked_accounts &&
           std::ranges::any_of(list_linked_accounts(request.event.account_id, state_),
                               is_superseded_for));
@@ -485,6 +486,10 @@ void AdminProcessor::record_ordered_action() {
   for (std::size_t index = 0; index < active_->batch.size(); ++index) {
     action_times_.record_action(active_->batch[index], *active_->issue_time, active_->time.log,
                                 active_->uncertainty);
+  }
+  if (state_.get_rule_version() >= RuleVersion::kRelease041) {
+    action_times_.record_scope(event, *active_->issue_time, active_->time.log,
+                               active_->uncertainty);
   }
   if (event.type == EventType::kFirmAssigned) {
     AdminRequest linked_request = active_->batch[0];

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.recovery import start_new_generation
+from support.recovery import parse_sequence, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import PRICE, open_session
 from support.waiting import wait_until
@@ -216,6 +216,17 @@ def test_venue_repeats_a_firms_lost_transfer_under_the_firms_id(cluster, desk, t
         "1000012.0000", "1000005.0000"]
 
 
+def test_void_sequence_is_refused_as_a_bound(cluster, desk, tmp_path):
+    execute_match(cluster)
+    valid_sequence = parse_sequence(cluster.run_command("backup", tmp_path / "backup"))
+    void_sequence = desk.fetch_json("account deposit 1 5")["sequence"]
+    cluster.run_command("down")
+    start_new_generation(cluster, "--source", tmp_path / "backup/sequencer")
+    for command in ("trades export --through", "account positions 1 --sequence"):
+        desk.run_command(command, valid_sequence)
+        assert "is void" in desk.run_command(command, void_sequence, expected_exit_code=1).stderr
+
+
 def test_delayed_action_does_not_undo_a_later_creation_or_removal(desk, tmp_path):
     def write_import(name, text):
         (tmp_path / name).write_text(text)
@@ -254,6 +265,22 @@ def test_delayed_action_does_not_undo_a_later_creation_or_removal(desk, tmp_path
         arguments = shlex.split(earlier_command)
         desk.expect_refusal("superseded", *arguments, "--issue-time", issue_time)
         desk.run_command(*arguments)
+
+
+def test_delayed_call_or_uncross_does_not_undo_a_later_one_of_the_other_scope(desk):
+    desk.run_command("market call")
+    for earlier_command, *later_commands in [
+        ("market uncross", "instrument uncross SYM000", "instrument call SYM000"),
+        ("market call", "instrument call SYM000", "instrument uncross SYM000"),
+        ("instrument uncross SYM000", "market uncross", "market call"),
+        ("instrument call SYM000", "market uncross"),
+    ]:
+        issue_time = desk.fetch_json("action time")["issue_time"]
+        for command in later_commands:
+            desk.run_command(command)
+        desk.expect_refusal("superseded", earlier_command, "--issue-time", issue_time)
+        desk.run_command(earlier_command)
+    desk.run_command("instrument halt SYM001 --issue-time", issue_time)
 
 
 def test_audit_record_hides_the_id_of_an_import_that_fails_before_it_has_a_batch(desk, tmp_path):

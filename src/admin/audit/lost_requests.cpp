@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/stream_messages.h"
+#include "admin/queries/account_history.h"
 
 namespace kestrel::admin {
 
@@ -33,7 +33,8 @@ void LostRequests::add_record(const Json& record) {
     return record.contains(key) && record[key].is_string();
   };
   if (has_text("operator_firm") && has_text("request_id") && record.contains("request_hash") &&
-      record.at("sequence").is_number_unsigned() && is_void(record["sequence"].get<Sequence>())) {
+      record.at("sequence").is_number_unsigned() &&
+      is_void_sequence(genesis_, record["sequence"].get<Sequence>())) {
     const std::lock_guard lock{mutex_};
     entries_.emplace(record["request_id"], Entry{record["operator_firm"], record["request_hash"]});
   }
@@ -47,12 +48,6 @@ void LostRequests::set_read_time(MonotonicTime time) {
 void LostRequests::wait_for_query(const std::stop_token& stop_token, Duration timeout) {
   std::unique_lock lock{mutex_};
   condition_.wait_for(lock, stop_token, timeout, [this] { return queried_time_ > read_time_; });
-}
-
-bool LostRequests::is_void(Sequence sequence) const {
-  return std::ranges::any_of(genesis_.previous_last_sequences, [&](Sequence last) {
-    return get_generation(last) == get_generation(sequence) && sequence > last;
-  });
 }
 
 }  // namespace kestrel::admin

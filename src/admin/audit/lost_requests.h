@@ -40,8 +40,6 @@ class LostRequests {
     std::uint64_t request_hash = 0;
   };
 
-  [[nodiscard]] bool is_void(Sequence sequence) const;
-
   const Genesis& genesis_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable_any condition_;

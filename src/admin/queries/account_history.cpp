@@ -78,6 +78,12 @@ Sequence get_oldest_sequence(const Genesis& genesis) {
                                 : get_kept_range(last_sequences.front()).after;
 }
 
+bool is_void_sequence(const Genesis& genesis, Sequence sequence) {
+  return std::ranges::any_of(genesis.previous_last_sequences, [&](Sequence last) {
+    return get_generation(last) == get_generation(sequence) && sequence > last;
+  });
+}
+
 ApiResult<PastAmounts> fetch_past_amounts(ClusterReader& reader, const Genesis& genesis,
                                           const LedgerSnapshot& snapshot, Sequence sequence) {
   const AccountId account_id = snapshot.ledger.account_id;

@@ -12,6 +12,9 @@ namespace kestrel::admin {
 /// Returns the sequence before the oldest kept generation.
 [[nodiscard]] Sequence get_oldest_sequence(const Genesis& genesis);
 
+/// Returns whether `sequence` follows the end of its generation.
+[[nodiscard]] bool is_void_sequence(const Genesis& genesis, Sequence sequence);
+
 /// Returns the account's amounts as of `sequence`, which is at most the snapshot's.
 [[nodiscard]] ApiResult<PastAmounts> fetch_past_amounts(ClusterReader& reader,
                                                         const Genesis& genesis,

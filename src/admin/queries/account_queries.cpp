@@ -201,6 +201,11 @@ ApiResult<Json> show_positions(Call& call) {
     return make_api_error(kInvalidArgument, "sequence: {} is outside day {}, which spans {} to {}",
                           sequence, day->day_number, day_start, newest);
   }
+  if (is_void_sequence(call.get_cluster().get_genesis(), sequence)) {
+    return make_api_error(kInvalidArgument,
+                          "sequence: {} is void, because generation {} ended before it", sequence,
+                          get_generation(sequence));
+  }
   const auto table = fetch_positions(call, {day_start, sequence});
   KESTREL_RETURN_IF_ERROR(table);
   Json rows = Json::array();

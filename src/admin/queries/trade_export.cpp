@@ -164,6 +164,12 @@ ApiResult<TradePage> export_trades(Call& call) {
   KESTREL_RETURN_IF_ERROR(range);
   const auto rest = find_generation_rest(genesis, range->after);
   KESTREL_RETURN_IF_ERROR(rest);
+  if (const auto through = call.find_value<Sequence>("through");
+      through && is_void_sequence(genesis, *through)) {
+    return make_api_error(kHistoryMismatch,
+                          "through: {} is void, because generation {} ended before it", *through,
+                          get_generation(*through));
+  }
   const auto position = parse_position(call.find_value<std::string>("position").value_or("0-0"));
   KESTREL_RETURN_IF_ERROR(position);
   const auto newest_sequence = wait_for_events(call, rest->after);
