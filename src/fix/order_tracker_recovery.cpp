@@ -6,6 +6,7 @@
 
 #include "client/execution_attribution.h"
 #include "fix/order_tracker.h"
+#include "fix/session_store.h"
 
 // A new OUCH session restates executions and open orders, but no other report. The others are
 // derived below from the difference to the stored orders. A FIX logon, an adapter restart and a
@@ -15,7 +16,6 @@ namespace kestrel::fix {
 namespace {
 
 constexpr const char* kNotLive = "not_live_after_reconnect";
-constexpr const char* kHistoryUnavailable = "history_unavailable";
 constexpr const char* kOutcomeUnknown = "outcome_unknown";
 
 bool is_of_generation(const Order& order, int generation) {

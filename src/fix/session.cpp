@@ -2,6 +2,9 @@
 
 #include <cstdint>
 
+#include "client/execution_attribution.h"
+#include "fix/login_owner.h"
+
 namespace kestrel::fix {
 namespace {
 
@@ -10,7 +13,8 @@ constexpr std::size_t kReadSize = 64 << 10;
 }  // namespace
 
 Session::Session(AdapterContext& context, const LogonCredentials& credentials)
-    : context_{context, credentials.username, client_, engine_},
+    : credentials_{credentials},
+      context_{context, credentials.username, client_, engine_},
       socket_{context.runtime.create_gateway_socket()},
       client_{{.username = pad_text<Username>(credentials.username).value(),
                .password = pad_text<Password>(credentials.password).value(),
@@ -93,9 +97,25 @@ void Session::on_fix_request(const Message& request, WallTime arrival_time) {
   request_handler_->on_request(request, arrival_time);
 }
 
+void Session::claim_stored_rows() {
+  std::vector<AccountId> account_ids;
+  Epoch epoch{};
+  for (std::size_t index = 0; index < client_.get_account_count(); ++index) {
+    if (const std::optional<soup::Grant>& grant = client_.get_grant(index)) {
+      account_ids.push_back(grant->account_id);
+      epoch = grant->epoch;
+    }
+  }
+  if (!account_ids.empty()) {
+    claim_stored_login(context_.adapter.database, credentials_,
+                       get_counter_generation(to_underlying(epoch)), account_ids);
+  }
+}
+
 void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginAccepted& /*login*/,
                                bool is_resumed) {
   AdapterContext& adapter = context_.adapter;
+  claim_stored_rows();
   accounts_.on_session_start(is_resumed);
   adapter.recovery_count.add(is_resumed ? 0 : 1);
   if (accounts_.get_state() == AccountSet::State::kInvalid) {

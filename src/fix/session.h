@@ -7,7 +7,7 @@
 namespace kestrel::fix {
 
 /// Joins one FIX session to one OUCH session with the same credentials. Before `start_engine`, it
-/// stores nothing. It writes nothing to a socket outside `flush_gateway_output`.
+/// stores only the login's owner. It writes nothing to a socket outside `flush_gateway_output`.
 class Session final : SessionListener, ClientTransport, ClientTap {
  public:
   /// Of the OUCH session.
@@ -84,6 +84,9 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   void on_request(Bytes /*message*/) override {}
   void on_report(Bytes message) override { accounts_.observe_report(message); }
 
+  void claim_stored_rows();
+
+  LogonCredentials credentials_;
   std::optional<SessionEngine> engine_;
   SessionContext context_;
   AccountSet accounts_{context_};

@@ -71,6 +71,8 @@ class SessionStore {
   bool may_have_expired_messages_ = true;
 };
 
+inline constexpr const char* kHistoryUnavailable = "history_unavailable";  // A News's Headline.
+
 /// Returns the fields of a stored message without those that belong to one transmission, other than
 /// SendingTime. Returns an empty message if `text` is corrupt.
 [[nodiscard]] Message parse_stored_message(const std::string& text);

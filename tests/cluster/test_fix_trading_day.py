@@ -527,6 +527,36 @@ def test_logon_after_an_abandoned_generation_gets_history_unavailable(fix_adapte
     log_on(fix_adapter, connection.next_number).skip_to_message(Headline="history_unavailable")
 
 
+@pytest.mark.parametrize("account_id, has_stored_owner", [(1, True), (2, True), (2, False)])
+def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, account_id,
+                                               has_stored_owner):
+    def log_on_with_new_login(login_account_id, next_number):
+        connection = RawConnection(fix_adapter, next_number)
+        connection.username = "NEW"
+        connection.password = RiskDesk(cluster).fetch_json("login create NEW",
+                                                           login_account_id)["password"]
+        connection.send_logon().expect_message(MsgType="A")
+        return connection
+
+    cluster.run_command("backup", tmp_path / "backup")
+    connection = log_on_with_new_login(1, 1)
+    connection.enter_order("secret")
+    restore_backup(fix_adapter, cluster, tmp_path / "backup")
+    if not has_stored_owner:  # As after the upgrade from 0.4.0.
+        fix_adapter.stop_process()
+        with contextlib.closing(sqlite3.connect(fix_adapter.state_directory / "fix.sqlite")) as file:
+            file.execute("DROP TABLE IF EXISTS login_owners")
+        fix_adapter.start_process()
+    connection = log_on_with_new_login(account_id, connection.next_number)
+    connection.send_message({"MsgType": "2", "BeginSeqNo": 1, "EndSeqNo": 0})
+    connection.send_message(make_order("own"))
+    messages = []
+    while (message := connection.receive_message()).get("ClOrdID") != "own":
+        messages.append(message)
+    assert "secret" not in str(messages)
+    assert "history_unavailable" in str(messages)
+
+
 @pytest.mark.parametrize("has_stored_account_id", [True, pytest.param(
     False, marks=pytest.mark.xfail(reason="fix-reused-username: 0.2.0 stored no account id",
                                    raises=pytest.fail.Exception, strict=True))])
@@ -554,6 +584,7 @@ def test_username_of_another_account_gets_no_trade_for_its_old_order(
         path = fix_adapter.state_directory / "fix.sqlite"
         with contextlib.closing(sqlite3.connect(path)) as database, database:
             database.execute("UPDATE logins SET account_id = 4294967295")  # As after the upgrade.
+            database.execute("DROP TABLE login_owners")
         fix_adapter.start_process()
     connection = log_on_with_password(create_login(2))
     if not has_stored_account_id:
@@ -562,7 +593,6 @@ def test_username_of_another_account_gets_no_trade_for_its_old_order(
         return
     connection.expect_message(Headline="history_unavailable")
     connection.expect_message(Headline="unknown_execution")
-    connection.expect_message(ExecType=3, ClOrdID="a", CumQty=0)
     connection.enter_order("b")
     connection.log_out()
     open_session(cluster, 3).execute_order(10, side="S")

@@ -1,0 +1,86 @@
+#include "fix/login_owner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/password.h"
+#include "fix/session_store.h"
+
+namespace kestrel::fix {
+namespace {
+
+/// It has 24 bits, so that millions of passwords fit it, and the file reveals none.
+int compute_password_tag(const LogonCredentials& credentials) {
+  const PasswordHash hash = hash_password({}, pad_text<Username>(credentials.username).value(),
+                                          pad_text<Password>(credentials.password).value());
+  return hash[0] << 16 | hash[1] << 8 | hash[2];
+}
+
+/// Decides for rows of 0.4.0 or earlier, which have no password tag.
+bool has_only_other_accounts(Database& database, const std::string& username, int generation,
+                             std::span<const AccountId> account_ids) {
+  bool has_other_account = false;
+  bool has_own_account = false;
+  database.query_rows(
+      "SELECT account_id, generation FROM logins WHERE username >= ?1 AND username < ?1 || '!'",
+      [&](SQLite::Statement& row) {
+        AccountId account_id{};
+        int stored_generation = 0;
+        read_columns(row, account_id, stored_generation);
+        has_own_account |=
+            stored_generation == generation || std::ranges::count(account_ids, account_id) > 0;
+        has_other_account |= account_id != kNoAccount;
+      },
+      username);
+  return has_other_account && !has_own_account;
+}
+
+void delete_login_rows(Database& database, const std::string& username) {
+  // An account's rows have the username "USERNAME ID".
+  for (const char* sql :
+       {"DELETE FROM logins WHERE username >= ?1 AND username < ?1 || '!'",
+        "DELETE FROM orders WHERE username >= ?1 AND username < ?1 || '!'",
+        "DELETE FROM requests WHERE username >= ?1 AND username < ?1 || '!'",
+        "DELETE FROM executions WHERE username >= ?1 AND username < ?1 || '!'",
+        "DELETE FROM suspended_symbols WHERE username >= ?1 AND username < ?1 || '!'",
+        "DELETE FROM deferred_messages WHERE username >= ?1 AND username < ?1 || '!'",
+        "DELETE FROM messages WHERE username = ?",
+        "UPDATE sessions SET acknowledged_number = next_outbound - 1 WHERE username = ?"}) {
+    database.execute_statement(sql, username);
+  }
+}
+
+}  // namespace
+
+void claim_stored_login(Database& database, const LogonCredentials& credentials, int generation,
+                        std::span<const AccountId> account_ids) {
+  const std::string& username = credentials.username;
+  const int password_tag = compute_password_tag(credentials);
+  // Version 0.4.0 ignores this table, so it needs no schema version.
+  database.execute_statement(
+      "CREATE TABLE IF NOT EXISTS login_owners (username PRIMARY KEY, generation, password_tag) "
+      "WITHOUT ROWID");
+  std::optional<std::pair<int, int>> owner;  // The generation and the password tag.
+  database.query_rows(
+      "SELECT generation, password_tag FROM login_owners WHERE username = ?",
+      [&](SQLite::Statement& row) {
+        auto& [stored_generation, stored_tag] = owner.emplace();
+        read_columns(row, stored_generation, stored_tag);
+      },
+      username);
+  if (owner == std::pair{generation, password_tag}) {
+    return;
+  }
+  if (owner ? owner->first != generation && owner->second != password_tag
+            : has_only_other_accounts(database, username, generation, account_ids)) {
+    spdlog::warn("deleting the stored state of {}, which may be another login's", username);
+    delete_login_rows(database, username);
+    SessionStore{database, username}.push_report(
+        make_news(kHistoryUnavailable,
+                  "the stored reports of an earlier generation may be another login's, and are "
+                  "deleted; reconcile with the trade export"));
+  }
+  database.execute_statement("REPLACE INTO login_owners VALUES (?, ?, ?)", username, generation,
+                             password_tag);
+}
+
+}  // namespace kestrel::fix
