@@ -75,6 +75,8 @@ class OrderExport {
  private:
   ApiResult<> start_cursor();
   ApiResult<> resume_cursor(const std::string& text);
+  /// A restore voids accounts, whose ids another firm can then get.
+  ApiResult<> remove_reused_account_ids(std::optional<std::vector<AccountId>>& account_ids) const;
   /// Lets the engines that have reached their last index read what has been logged since.
   void extend_cursor();
   ApiResult<std::vector<std::optional<EventPage>>> fetch_pages(
@@ -113,8 +115,9 @@ ApiResult<OrderPage> OrderExport::read_page() {
     const auto sequence = call_.begin_read();
     KESTREL_RETURN_IF_ERROR(sequence);
     cursor_.sequence = *sequence;
-    const auto account_ids = select_accounts(call_, *sequence);
+    auto account_ids = select_accounts(call_, *sequence);
     KESTREL_RETURN_IF_ERROR(account_ids);
+    KESTREL_RETURN_IF_ERROR(remove_reused_account_ids(*account_ids));
     KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
       formatter_.emplace(format_, data.get_instruments(), cursor_.generation);
     }));
@@ -210,6 +213,31 @@ ApiResult<> OrderExport::resume_cursor(const std::string& text) {
                           *day_number);
   }
   cursor_ = std::move(*cursor);
+  return {};
+}
+
+ApiResult<> OrderExport::remove_reused_account_ids(
+    std::optional<std::vector<AccountId>>& account_ids) const {
+  if (generation_ == genesis_.generation || !call_.find_value<FirmName>("firm")) {
+    return {};
+  }
+  std::uint8_t parent = genesis_.generation - 1;
+  while (parent > 0 && is_skipped_generation(genesis_, parent)) {
+    --parent;
+  }
+  if (generation_ != parent) {
+    return make_api_error(kNotRetained,
+                          "the firms of generation {} are unknown, so only the venue can export it",
+                          generation_);
+  }
+  std::vector<AccountId> surviving_ids;
+  for (const GenesisAccount& account : genesis_.accounts) {
+    if (std::ranges::binary_search(account_ids.value(), account.id)) {
+      surviving_ids.push_back(account.id);
+    }
+  }
+  std::ranges::sort(surviving_ids);
+  account_ids = std::move(surviving_ids);
   return {};
 }
 

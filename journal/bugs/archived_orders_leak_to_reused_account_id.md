@@ -1,0 +1,15 @@
+# After a restore, a firm's viewer exports another firm's archived orders
+
+Status: fixed
+
+Found by: a model tester.
+
+Symptom: An account id that was newer than the backup was created again for another firm, whose viewer then got the first account's archived orders.
+
+Cause: The export selected an earlier generation's rows by the firm's current account ids.
+
+Fix: For the preceding generation, it selects only the accounts that the genesis has. A firm's export of any other is refused.
+
+Test: `test_reused_account_id_shows_no_archived_order`.
+
+Cost: None.
