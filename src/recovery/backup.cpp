@@ -45,6 +45,14 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   KESTREL_RETURN_IF_ERROR(copy);
   BackupSummary summary = make_summary(copy->state, copy->lost_ranges);
   KESTREL_RETURN_IF_ERROR(check_logged_trades(*genesis, copy->state, *leaderless_engines));
+  for (const auto& [name, path] : list_tls_files(deployment)) {
+    if (fs::exists(path)) {
+      copy_regular_file(path, directory / name);
+    } else {  // Only the hosts of admin nodes need it.
+      summary.warnings.push_back(
+          fmt::format("this host has no {}, so the backup lacks it", path.string()));
+    }
+  }
   // Copied last, so that it has an attempt for every action in the backup.
   const auto unread_names = copy_audit_record(cluster, copy->state, directory / kBackupAuditName);
   KESTREL_RETURN_IF_ERROR(unread_names);
@@ -82,6 +90,13 @@ void copy_credentials(const fs::path& source, const fs::path& destination) {
       !fs::exists(destination / kCredentialsFileName)) {
     copy_regular_file(source / kCredentialsFileName, destination / kCredentialsFileName);
   }
+}
+
+std::map<std::string, fs::path> list_tls_files(const Deployment& deployment) {
+  std::map<std::string, fs::path> paths{{"tls-certificate.pem", deployment.tls_certificate_path},
+                                        {"tls-key.pem", deployment.tls_key_path}};
+  std::erase_if(paths, [](const auto& entry) { return entry.second.empty(); });
+  return paths;
 }
 
 BackupSummary make_summary(const SurvivingState& state,

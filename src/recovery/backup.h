@@ -1,13 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "cluster/local_cluster.h"
 #include "recovery/surviving_state.h"
 #include "wire/stream_messages.h"
 
-// A backup is a directory with the cluster's config, keys and genesis, one sequencer replica's
-// files in sequencer/, the audit record in audit/, and a manifest.
+// A backup is a directory with the cluster's config, keys, TLS files and genesis, one sequencer
+// replica's files in sequencer/, the audit record in audit/, and a manifest.
 
 namespace kestrel {
 
@@ -27,6 +28,10 @@ struct BackupSummary {
 /// Does nothing without that file, which operators may delete once its passwords are distributed.
 void copy_credentials(const std::filesystem::path& source,
                       const std::filesystem::path& destination);
+
+/// Returns the path of each TLS file that the config names, by the file's name in a backup.
+[[nodiscard]] std::map<std::string, std::filesystem::path> list_tls_files(
+    const Deployment& deployment);
 
 [[nodiscard]] BackupSummary make_summary(const SurvivingState& state,
                                          std::span<const SequenceRange> lost_ranges);

@@ -143,6 +143,26 @@ Result<> restore_secrets(Deployment deployment, const fs::path& source) {
   return write_secrets(std::move(deployment));
 }
 
+/// An existing file stays, because it may have been renewed.
+Result<> restore_tls_files(const Deployment& deployment, const fs::path& source,
+                           BackupSummary& summary) {
+  for (const auto& [name, path] : list_tls_files(deployment)) {
+    if (fs::exists(path)) {
+      continue;
+    }
+    if (fs::exists(source / name)) {
+      KESTREL_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
+      copy_regular_file(source / name, path);
+      KESTREL_RETURN_IF_ERROR(sync_file_system(path.parent_path()));
+    } else {
+      summary.warnings.push_back(
+          fmt::format("{} has no {}; an admin node with a tls_port starts only once {} exists",
+                      source.string(), name, path.string()));
+    }
+  }
+  return {};
+}
+
 Error add_retry_advice(const Error& error) {
   return {
       fmt::format("{}; correct that, empty any data directory that remains, and repeat the restore",
@@ -207,6 +227,7 @@ Result<StagedRestore> stage_restore(const RestorePlan& plan, const fs::path& sou
     KESTREL_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
   }
   KESTREL_RETURN_IF_ERROR(restore_secrets(deployment, source));
+  KESTREL_RETURN_IF_ERROR(restore_tls_files(deployment, source, summary));
   copy_credentials(source, deployment.get_directory());
   KESTREL_RETURN_IF_ERROR(sync_file_system(deployment.get_directory()));
   const auto directory =

@@ -13,6 +13,7 @@ import pytest
 
 from support.cluster import BUILD_DIRECTORY, run_kestrel, run_program
 from support.fix import FIX_PORT, Adapter, RawConnection, make_order
+from support.recovery import restore_backup
 from support.risk_desk import RiskDesk
 from support.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -58,6 +59,13 @@ def fetch_path(cluster, context, path):
         connection.request("GET", path, headers={"Authorization": f"Bearer {cluster.admin_token}"})
         response = connection.getresponse()
         return response.status, response.read()
+
+
+def test_restored_cluster_has_its_certificate_and_key(cluster, tls_context, tmp_path):
+    cluster.run_command("backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    assert fetch_path(cluster, tls_context, "/api/v1/day/show")[0] == 200
+    assert (cluster.directory / "tls.key").stat().st_mode & 0o077 == 0
 
 
 def test_command_verifies_the_certificate_and_fails_over(cluster, tls_context, tmp_path):
