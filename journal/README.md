@@ -151,5 +151,6 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Three nearby sites, and a survivor that restarts](sites.md)
 - [A distant standby](standby.md)
 - [A promotion verifies what it installs](verified-promotion.md)
+- [Credentials after a restore](held-credentials.md)
 - [Packaging and monitoring checks](packaging.md)
 - [The manual's size](manual.md)

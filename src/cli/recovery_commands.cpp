@@ -202,8 +202,7 @@ void add_restore_command(CLI::App& parent) {
       print_warnings(summary.warnings);
       fmt::print("{} continues after sequence {}. Later events and all open orders are void.\n",
                  options->directory.string(), summary.last_sequence);
-      fmt::print("It starts generation {}. The market is halted until `kestrel market resume`.\n",
-                 summary.next_generation);
+      print_restored_generation(options->directory, summary.next_generation);
     });
   });
 }
@@ -214,6 +213,17 @@ void print_warnings(std::span<const std::string> warnings) {
   for (const std::string& warning : warnings) {
     fmt::print(stderr, "warning: {}\n", warning);
   }
+}
+
+void print_restored_generation(const fs::path& directory, unsigned generation) {
+  fmt::print(
+      "{} starts generation {}. Its secrets.toml has a new admin_token and cluster_key.\n"
+      "The market is halted, and the restored passwords and operator tokens are held, until "
+      "`kestrel market resume`.\n"
+      "That command accepts them all. First repeat each lost `login reset-password`, `login "
+      "update`, "
+      "`login delete`, `operator revoke` and `operator reset-token`.\n",
+      directory.string(), generation);
 }
 
 void add_restore_options(CLI::App& command, RestoreOptions& options) {

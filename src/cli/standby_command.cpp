@@ -52,9 +52,7 @@ Result<> run_promotion(const PromoteOptions& options) {
   print_warnings(summary->restore.warnings);
   fmt::print("{}{} has this statement.\n", summary->loss_statement,
              summary->statement_path.string());
-  fmt::print("{} starts generation {}. The market is halted until `kestrel market resume`.\n",
-             options.restore.directory.string(), summary->restore.next_generation);
-  fmt::print("Its secrets.toml has a new admin_token and cluster_key.\n");
+  print_restored_generation(options.restore.directory, summary->restore.next_generation);
   return {};
 }
 

@@ -16,8 +16,8 @@ namespace {
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
 // ancestor generations. Version 6 appends the day's start time, and version 7 a count and the
-// reference events. Version 8 appends the rule version. A genesis is written in the oldest version
-// from 4 that holds it, so that its fingerprint stays the same.
+// reference events. Version 8 appends the rule version, a count and the last trades. A genesis is
+// written in the oldest version from 4 that holds it, so that its fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
 constexpr std::uint64_t kFormatVersion = 8;
@@ -66,7 +66,8 @@ struct AccountRecord {
   Money net_filled;
   FirmId firm_id = kDefaultFirm;
   Flag is_closed = false;
-  std::array<std::uint8_t, 5> padding{};
+  Flag is_killed_by_firm = false;
+  std::array<std::uint8_t, 4> padding{};
 };
 
 struct LoginRecord {
@@ -137,10 +138,10 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
   append_raw(body, std::as_bytes(std::span{genesis.instruments}));
   for (const GenesisAccount& account : genesis.accounts) {
     const auto id_count = static_cast<std::uint16_t>(account.restricted_instruments.size());
-    append_raw(body,
-               to_bytes(AccountRecord{account.balance, account.filled, account.limits, account.id,
-                                      id_count, account.is_killed, account.net_filled,
-                                      account.firm_id, account.is_closed}));
+    append_raw(body, to_bytes(AccountRecord{account.balance, account.filled, account.limits,
+                                            account.id, id_count, account.is_killed,
+                                            account.net_filled, account.firm_id, account.is_closed,
+                                            account.is_killed_by_firm}));
     append_raw(body, std::as_bytes(std::span{account.restricted_instruments}));
   }
   for (const Login& login : genesis.logins) {
@@ -166,6 +167,8 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
   }
   if (version > kUnversionedRulesFormatVersion) {
     append_raw(body, to_bytes(genesis.rule_version));
+    append_raw(body, to_bytes(get_count(genesis.last_trades)));
+    append_raw(body, std::as_bytes(std::span{genesis.last_trades}));
   }
   return body;
 }
@@ -209,8 +212,10 @@ class BodyDecoder {
            consume_elements(header.account_count, genesis.accounts) &&
            consume_elements(header.login_count, genesis.logins) && consume_totals(genesis) &&
            (!has_day_start_time_ || consume_element(genesis.day_start_time)) &&
-           (!has_events_ || consume_events(genesis)) &&
-           (!has_rule_version_ || consume_element(genesis.rule_version)) && bytes_.empty();
+           (!has_events_ || consume_list(genesis.reference_events)) &&
+           (!has_rule_version_ ||
+            (consume_element(genesis.rule_version) && consume_list(genesis.last_trades))) &&
+           bytes_.empty();
   }
 
  private:
@@ -235,8 +240,9 @@ class BodyDecoder {
     if (!consume_record(record)) {
       return false;
     }
-    account = {record.id, record.balance,    record.filled,  record.limits,   record.is_killed != 0,
-               {},        record.net_filled, record.firm_id, record.is_closed};
+    account = {
+        record.id, record.balance,    record.filled,  record.limits,    record.is_killed != 0,
+        {},        record.net_filled, record.firm_id, record.is_closed, record.is_killed_by_firm};
     return consume_elements(record.restricted_instrument_count, account.restricted_instruments);
   }
 
@@ -282,9 +288,9 @@ class BodyDecoder {
            consume_elements(header.empty_ancestor_count, genesis.empty_ancestor_generations);
   }
 
-  bool consume_events(Genesis& genesis) {
+  bool consume_list(auto& elements) {
     std::uint32_t count = 0;
-    return consume_element(count) && consume_elements(count, genesis.reference_events);
+    return consume_element(count) && consume_elements(count, elements);
   }
 
   Bytes bytes_;

@@ -57,6 +57,7 @@ enum class SectionTag : std::uint32_t {
   kTradeBreaks = 151,         // Of the sequencer.
   kSequencedPrices = 160,     // Of the sequencer.
   kEngineSets = 161,          // Of the sequencer.
+  kEarlierPrices = 162,       // Of the sequencer.
   kPendingBands = 123,        // Of the sequencer.
   kScanBudgets = 171,         // Of an engine.
 };
@@ -79,6 +80,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kTradeBreaks:
     case SectionTag::kSequencedPrices:
     case SectionTag::kEngineSets:
+    case SectionTag::kEarlierPrices:
     case SectionTag::kPendingBands:
     case SectionTag::kScanBudgets:
     case SectionTag::kFeed:

@@ -132,6 +132,13 @@ struct GenesisAccount {
   Money net_filled;  // The buys less the sells in `filled`.
   FirmId firm_id = kDefaultFirm;
   bool is_closed = false;
+  bool is_killed_by_firm = false;  // Requires RuleVersion::kRelease041.
+};
+
+/// An instrument's newest trade.
+struct LastTrade {
+  Price price{};                 // 0 for none.
+  std::uint32_t day_number = 0;  // 0 for an unknown day before the current one.
 };
 
 /// The trade reports of one account at one engine, in an earlier generation.
@@ -181,6 +188,8 @@ struct Genesis {
   /// Active from the generation's first log entry. A version after kRelease040 requires
   /// `first_counted_generation`.
   RuleVersion rule_version = kCurrentRuleVersion;
+  std::vector<LastTrade>
+      last_trades;  // Indexed by InstrumentId. Requires RuleVersion::kRelease041.
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };

@@ -115,6 +115,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
     set_instrument(instrument);
   }
   orders_.reserve_accounts(accounts_.get_account_count());
+  last_trades_ = LastTrades{context.genesis};
   trading_commands_.restore_state(context.genesis);
   update_trade_day();
   deferred_buffer_.reserve(UINT16_MAX);  // The largest datagram.

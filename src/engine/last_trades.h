@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "core/money.h"
+#include "core/reference_data.h"
 #include "core/serialization.h"
 
 namespace kestrel {
@@ -11,10 +11,8 @@ namespace kestrel {
 /// Each instrument's newest trade.
 class LastTrades {
  public:
-  struct Trade {
-    Price price{};  // 0 for none.
-    std::uint32_t day_number = 0;
-  };
+  LastTrades() = default;
+  explicit LastTrades(const Genesis& genesis) : trades_{genesis.last_trades} {}
 
   /// Trades are recorded on `day_number`, unless it is 0: earlier rule versions lack this state.
   void set_day_number(std::uint32_t day_number) { day_number_ = day_number; }
@@ -36,9 +34,9 @@ class LastTrades {
     trades_[to_underlying(instrument_id)] = {.price = price};
   }
 
-  [[nodiscard]] Trade get_trade(InstrumentId instrument_id) const {
+  [[nodiscard]] LastTrade get_trade(InstrumentId instrument_id) const {
     const std::size_t index = to_underlying(instrument_id);
-    return index < trades_.size() ? trades_[index] : Trade{};
+    return index < trades_.size() ? trades_[index] : LastTrade{};
   }
 
   [[nodiscard]] bool is_empty() const { return trades_.empty(); }
@@ -46,7 +44,7 @@ class LastTrades {
   void load_state(Bytes& checkpoint) { load_field(checkpoint, trades_); }
 
  private:
-  std::vector<Trade> trades_;  // Indexed by InstrumentId.
+  std::vector<LastTrade> trades_;  // Indexed by InstrumentId.
   std::uint32_t day_number_ = 0;
 };
 

@@ -334,8 +334,6 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
       {read_audited_requests(sources.audit_directories),
        sources.is_backup || has_quorum(sources.sequencer_directories), sources.is_backup});
   KESTREL_RETURN_IF_ERROR(state);
-  state->next_genesis.rule_version =
-      std::max(genesis.rule_version, state->log_end.context.rule_version);
   const unsigned next_generation =
       std::max<unsigned>(genesis.generation, highest_generation->value_or(0)) + 1;
   // Skipped numbers are used up, and the last generation can be neither backed up nor followed.

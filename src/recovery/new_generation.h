@@ -15,8 +15,8 @@ struct GenerationSources {
   std::vector<std::filesystem::path> sequencer_directories;  // If empty, all three replicas'.
   std::vector<std::filesystem::path> audit_directories;
   unsigned min_generation = 0;
-  /// The only sequencer directory is a backup's, whose whole log counts. It can lack later kills
-  /// and limits, so the generation starts with a market halt.
+  /// The only sequencer directory is a backup's, whose whole log counts. It can lack later kills,
+  /// limits and revocations, so the generation starts with a market halt that holds credentials.
   bool is_backup = false;
 };
 

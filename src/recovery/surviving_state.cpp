@@ -1,10 +1,12 @@
 #include "recovery/surviving_state.h"
 
 #include <ranges>
+#include <set>
 
 #include "channel/service_machine.h"
 #include "cluster/stored_replica.h"
 #include "migrate/conversion.h"
+#include "recovery/next_genesis.h"
 #include "replication/log_replay.h"
 #include "sequencer/replayed_sequencer.h"
 #include "storage/posix_disk.h"
@@ -102,18 +104,49 @@ std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Seque
   return std::nullopt;
 }
 
+std::optional<StreamEvent> find_event(std::span<Source> sources, const SurvivingState& state,
+                                      Sequence sequence) {
+  const auto& events = state.unjournaled_events;
+  const auto event = std::ranges::lower_bound(events, sequence, {}, &StreamEvent::sequence);
+  return event != events.end() && event->sequence == sequence
+             ? std::optional{*event}
+             : find_journaled_event(sources, sequence);
+}
+
+/// The next generation answers each of `requests` as confirmed. Returns their last two events,
+/// which include any change of a phase, for each engine that has not confirmed them.
+std::vector<UnconfirmedCommand> list_unconfirmed_commands(
+    std::span<Source> sources, const SurvivingState& state, const Sequencer& sequencer,
+    std::span<const CompletedRequest> requests, std::uint8_t engine_count) {
+  const Sequence base = get_generation_range(get_generation(state.last_sequence)).after;
+  std::set<std::pair<Sequence, EngineId>> keys;
+  for (const CompletedRequest& request : requests) {
+    for (std::uint8_t index = 0; request.sequence > base && index < engine_count; ++index) {
+      for (const Sequence sequence : {request.sequence - 1, request.sequence}) {
+        if (sequence > state.log_sequence ||
+            !sequencer.get_admin_processor().get_engine_commands().is_confirmed(
+                sequence, EngineMask{1} << index)) {
+          keys.emplace(sequence, EngineId{index});
+        }
+      }
+    }
+  }
+  std::vector<UnconfirmedCommand> commands;
+  for (const auto& [sequence, engine_id] : keys) {
+    const auto event = find_event(sources, state, sequence);
+    if (event &&
+        (event->type == EventType::kTradingAction || event->type == EventType::kMarketChanged)) {
+      commands.push_back({engine_id, *event});
+    }
+  }
+  return commands;
+}
+
 /// A checkpoint of format 1 omits the open of a day that is closed. If the journals lack it too,
 /// returns the start of the first missing range that can have it, so that a replay of the day
 /// notices the loss.
 Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) {
   constexpr std::uint64_t kChunkEventCount = 1 << 16;  // A journal is read forwards.
-  const auto find_event = [&](Sequence sequence) {
-    const auto& events = state.unjournaled_events;
-    const auto event = std::ranges::lower_bound(events, sequence, {}, &StreamEvent::sequence);
-    return event != events.end() && event->sequence == sequence
-               ? std::optional{*event}
-               : find_journaled_event(sources, sequence);
-  };
   SequenceRange range{get_generation_range(get_generation(state.last_sequence)).after,
                       state.last_sequence};
   Sequence first_stored = state.checkpoint_sequence + 1;
@@ -127,7 +160,7 @@ Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) 
     std::optional<Sequence> boundary;  // After the chunk's last event of an earlier day.
     bool has_earlier_day = false;
     for (Sequence sequence = after + 1; sequence <= range.last; sequence = sequence + 1) {
-      const auto event = find_event(sequence);
+      const auto event = find_event(sources, state, sequence);
       if (!event) {
         boundary = boundary.value_or(sequence - 1);
       } else if (event->type == EventType::kMarketChanged &&
@@ -145,49 +178,6 @@ Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) 
     range.last = after;
   }
   return range.is_empty() ? day_start : range.after;
-}
-
-/// No order survives, so no reservation does, and each kill and close is complete.
-Genesis make_genesis(const ExchangeState& state, std::size_t engine_count, bool halts_market) {
-  const ReferenceData& data = state.get_reference_data();
-  const RiskSettings& risk = data.get_risk_settings();
-  Genesis genesis{
-      .generation = static_cast<std::uint8_t>(state.get_generation() + 1),
-      .instruments = {data.get_instruments().begin(), data.get_instruments().end()},
-      .market = state.get_market(),
-      .firms = {risk.get_firms().begin(), risk.get_firms().end()},
-      .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count),
-      .reference_events = risk.list_genesis_events()};
-  TradingData trading_data = data.get_trading_data();
-  if (halts_market) {
-    trading_data.apply_event(make_event(EventType::kTradingAction, kNoAccount,
-                                        TradingAction{.kind = TradingAction::Kind::kHalt}));
-  }
-  trading_data.append_genesis_events(genesis.instruments, genesis.reference_events);
-  data.get_operator_table().append_genesis_events(genesis.reference_events);
-  for (const auto& [username, login] : data.get_logins()) {
-    genesis.logins.push_back(login);
-  }
-  for (Firm& firm : genesis.firms) {
-    firm.is_kill_pending = false;
-  }
-  if (genesis.market.phase == MarketPhase::kClosing) {
-    genesis.market.phase = MarketPhase::kClosed;
-  }
-  for (AccountIndex index = 0; index < state.get_ledgers().get_count(); ++index) {
-    const AccountLedger ledger = state.get_ledgers().get_ledger(index);
-    const auto restricted = std::span{ledger.restricted_instruments}.first(ledger.restricted_count);
-    genesis.accounts.push_back({ledger.account_id,
-                                ledger.balance,
-                                ledger.filled,
-                                ledger.limits,
-                                ledger.is_killed,
-                                {restricted.begin(), restricted.end()},
-                                state.get_ledgers().get_net_filled(index),
-                                ledger.firm_id,
-                                ledger.is_closed});
-  }
-  return genesis;
 }
 
 Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources,
@@ -263,8 +253,16 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   result.checkpoint_sequence = first_sequence ? *first_sequence - 1 : result.last_sequence;
   std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
 
-  Genesis& genesis = result.next_genesis =
-      make_genesis(state, context.config.engine_count, options.halts_market);
+  Genesis request_copy;
+  requests.copy_to_genesis(request_copy);
+  const std::vector<UnconfirmedCommand> commands =
+      list_unconfirmed_commands(sources, result, service.get_sequencer(),
+                                request_copy.completed_requests, state.get_market().engine_count);
+  Genesis& genesis = result.next_genesis = make_genesis(
+      state, commands,
+      {.engine_count = context.config.engine_count,
+       .rule_version = std::max(context.genesis.rule_version, result.log_end.context.rule_version),
+       .is_restore = options.is_restore});
   requests.copy_to_genesis(genesis);
   genesis.previous_last_sequences = context.genesis.previous_last_sequences;
   genesis.previous_last_sequences.push_back(result.last_sequence);

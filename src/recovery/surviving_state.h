@@ -47,7 +47,7 @@ struct RecoveryOptions {
   /// Whether to apply the log's last entries also if no source shows that they were committed. A
   /// deposed leader's can have the sequences of other events, which the group did commit.
   bool keeps_unconfirmed_entries = true;
-  bool halts_market = false;  // The next generation starts with a market halt.
+  bool is_restore = false;  // See GenesisOptions.
 };
 
 /// Raises each engine's entry to its highest match number among `events`.

@@ -204,21 +204,23 @@ void AdminActions::hand_over_instrument(const Instrument& instrument) {
   const StreamEvent rules_event = make_event(kTradingRulesChanged, kNoAccount, change);
   commands_.repeat_event(rules_event, select_engines(rules_event));
   commands_.send_handover({.instrument = instrument,
-                           .last_price = state_.get_last_prices().get_price(instrument.id),
+                           .last_price = state_.get_last_price(instrument.id),
                            .status = trading_data.get_status(instrument.id)},
                           previous->engine_id);
 }
 
-// Without a sequence, the commands need no confirmation.
+// Without a sequence, the commands need no confirmation. An added engine starts with the controls
+// of the genesis, which may have been removed since.
 void AdminActions::send_market_controls(EngineMask engines) {
   const TradingData& data = state_.get_reference_data().get_trading_data();
-  if (data.is_market_halted()) {
-    commands_.repeat_event(
-        make_event(kTradingAction, kNoAccount, TradingAction{.kind = TradingAction::Kind::kHalt}),
-        engines);
+  const bool sends_unset_controls = state_.get_rule_version() >= RuleVersion::kRelease041;
+  if (data.is_market_halted() || sends_unset_controls) {
+    const TradingAction action{.kind = data.is_market_halted() ? TradingAction::Kind::kHalt
+                                                               : TradingAction::Kind::kResume};
+    commands_.repeat_event(make_event(kTradingAction, kNoAccount, action), engines);
   }
   if (const TradingRules rules = data.get_rule_table().get_own_rules(kNoInstrument);
-      rules != TradingRules{}) {
+      rules != TradingRules{} || sends_unset_controls) {
     commands_.repeat_event(
         make_event(kTradingRulesChanged, kNoAccount, TradingRulesChange{.rules = rules}), engines);
   }

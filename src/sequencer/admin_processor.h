@@ -37,6 +37,7 @@ class AdminProcessor {
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision, EntryTime time);
   void on_command_applied(NodeId engine, Sequence sequence);
   void on_status_report(const InstrumentStatus& status) { actions_.on_status_report(status); }
+  [[nodiscard]] const EngineCommands& get_engine_commands() const { return commands_; }
   [[nodiscard]] EngineSets& get_engine_sets() { return actions_.get_engine_sets(); }
   void on_usage_report(NodeId engine, const UsageReport& report) {
     actions_.on_usage_report(engine, report);

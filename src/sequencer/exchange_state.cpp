@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/serialization.h"
+#include "stream/trading_day.h"
 
 namespace kestrel {
 
@@ -15,6 +16,11 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
   for (const GenesisAccount& account : genesis.accounts) {
     ledgers_.add_ledger(make_ledger(account, genesis.generation));
   }
+  for (std::size_t index = 0; index < genesis.last_trades.size(); ++index) {
+    const auto [price, day_number] = genesis.last_trades[index];
+    (day_number == genesis.market.day_number ? last_prices_ : earlier_prices_)
+        .set_price(static_cast<InstrumentId>(index), price);
+  }
 }
 
 void ExchangeState::publish_events(std::span<StreamEvent> events) {
@@ -23,7 +29,14 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
     event.sequence = last_sequence_;
     if (event.account_id == kNoAccount) [[unlikely]] {
       apply_reference_event(event);
+      if (is_day_start(event) && rule_version_ >= RuleVersion::kRelease041) {
+        earlier_prices_.merge_prices(std::exchange(last_prices_, {}));
+      }
       continue;
+    }
+    if (event.type == EventType::kTradeReport) [[unlikely]] {  // Of a trade journal's tail.
+      const auto report = event.get_body<TradeReport>();
+      last_prices_.set_price(report.instrument_id, report.price);
     }
     if (event.type == EventType::kAccountCreated) [[unlikely]] {
       ledgers_.add_ledger(make_ledger({.id = event.account_id}, genesis_.generation));

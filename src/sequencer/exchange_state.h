@@ -59,9 +59,17 @@ class ExchangeState {
     return ledgers_.find_ledger(account_id);
   }
   [[nodiscard]] const LedgerStore& get_ledgers() const { return ledgers_; }
-  /// They have a checkpoint section of their own.
+  /// Those of the current day; before RuleVersion::kRelease041, of any day. They have a checkpoint
+  /// section of their own, as the earlier days' prices do.
   [[nodiscard]] LastPrices& get_last_prices() { return last_prices_; }
   [[nodiscard]] const LastPrices& get_last_prices() const { return last_prices_; }
+  [[nodiscard]] LastPrices& get_earlier_prices() { return earlier_prices_; }
+  [[nodiscard]] const LastPrices& get_earlier_prices() const { return earlier_prices_; }
+  /// Returns the price of the newest trade of any day, or 0.
+  [[nodiscard]] Price get_last_price(InstrumentId instrument_id) const {
+    const Price price = last_prices_.get_price(instrument_id);
+    return price != Price{} ? price : earlier_prices_.get_price(instrument_id);
+  }
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
   [[nodiscard]] const RiskSettings& get_risk_settings() const {
     return reference_data_.get_risk_settings();
@@ -101,6 +109,7 @@ class ExchangeState {
   Sequence last_sequence_;
   LedgerStore ledgers_;
   LastPrices last_prices_;
+  LastPrices earlier_prices_;
   ReferenceData reference_data_;
   /// The newest event of each key. With the genesis, they are the checkpoint of `reference_data_`.
   SnapshotVector<StreamEvent> reference_events_;

@@ -7,7 +7,8 @@
 
 namespace kestrel {
 
-/// The price of each instrument's newest trade, for an engine that takes the instrument over.
+/// The price of each instrument's newest trade, for an engine or a generation that takes the
+/// instrument over.
 class LastPrices {
  public:
   void set_price(InstrumentId instrument_id, Price price) {
@@ -21,6 +22,15 @@ class LastPrices {
   [[nodiscard]] Price get_price(InstrumentId instrument_id) const {
     const std::size_t index = to_underlying(instrument_id);
     return index < prices_.size() ? prices_[index] : Price{};
+  }
+
+  /// Overwrites the prices that `newer_prices` has.
+  void merge_prices(const LastPrices& newer_prices) {
+    for (std::size_t index = 0; index < newer_prices.prices_.size(); ++index) {
+      if (newer_prices.prices_[index] != Price{}) {
+        set_price(static_cast<InstrumentId>(index), newer_prices.prices_[index]);
+      }
+    }
   }
 
   [[nodiscard]] bool is_empty() const { return prices_.empty(); }

@@ -93,6 +93,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   admin_.save_state(checkpoint);
   save_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
   save_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
+  save_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
@@ -103,6 +104,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   admin_.load_state(checkpoint);
   load_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
   load_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
+  load_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
 }
 
 void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& transport) const {

@@ -54,6 +54,9 @@ RequestStatus complete_trading_action(StreamEvent& event, const ExchangeState& s
   if (!complete_scope(action.scope, state)) {
     return kUnknownInstrument;
   }
+  // A snapshot has only the newest of the market's halts and resumptions.
+  action.holds_credentials = action.kind == kHalt && action.scope.is_market() &&
+                             state.get_reference_data().get_trading_data().holds_credentials();
   event.set_body(action);
   return action.kind == kUncross ? check_uncross(action.scope, state) : kOk;
 }

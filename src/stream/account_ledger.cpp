@@ -110,6 +110,7 @@ AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation
                        .epoch = Epoch{get_generation_base(generation) + 1},
                        .firm_id = account.firm_id,
                        .is_closed = account.is_closed};
+  ledger.is_killed_by_firm = account.is_killed_by_firm;
   // The generation's counters start at 0, so this makes the day's position `net_filled`.
   ledger.carried_position -= account.net_filled;
   for (const InstrumentId instrument_id : account.restricted_instruments) {

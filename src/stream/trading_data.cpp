@@ -15,6 +15,7 @@ void TradingData::apply_event(const StreamEvent& event) {
     statuses_[to_underlying(status.instrument_id)] = status;
   } else if (const auto action = event.get_body<TradingAction>(); sets_market_halt(action)) {
     is_market_halted_ = action.kind == TradingAction::Kind::kHalt;
+    holds_credentials_ = action.holds_credentials;
   }
 }
 
@@ -31,7 +32,8 @@ void TradingData::append_genesis_events(std::span<const Instrument> instruments,
     }
   };
   if (is_market_halted_) {
-    add_event(EventType::kTradingAction, TradingAction{.kind = TradingAction::Kind::kHalt});
+    add_event(EventType::kTradingAction, TradingAction{.kind = TradingAction::Kind::kHalt,
+                                                       .holds_credentials = holds_credentials_});
   }
   add_rules({});
   for (const Instrument& instrument : instruments) {

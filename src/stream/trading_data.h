@@ -16,6 +16,8 @@ class TradingData {
   void apply_event(const StreamEvent& event);
 
   [[nodiscard]] bool is_market_halted() const { return is_market_halted_; }
+  /// See stream/held_credentials.h.
+  [[nodiscard]] bool holds_credentials() const { return holds_credentials_; }
   [[nodiscard]] const TradingRuleTable& get_rule_table() const { return rules_; }
   [[nodiscard]] InstrumentStatus get_status(InstrumentId instrument_id) const {
     const std::size_t index = to_underlying(instrument_id);
@@ -34,6 +36,7 @@ class TradingData {
  private:
   std::size_t call_count_ = 0;
   bool is_market_halted_ = false;
+  bool holds_credentials_ = false;
   std::vector<InstrumentStatus> statuses_;  // Indexed by InstrumentId.
   TradingRuleTable rules_;
 };

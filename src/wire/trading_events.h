@@ -37,7 +37,9 @@ struct TradingAction {
   Kind kind{};
   Flag cancels_orders = false;  // kHalt
   CrossType cross{};            // kCall. With kNone, the engine selects opening or reopening.
-  std::uint8_t padding = 0;
+  /// kHalt of the market. Set by a restore or a promotion, and by the sequencer until that halt
+  /// ends.
+  Flag holds_credentials = false;
   std::uint32_t duration_ms = 0;  // kCall. With 0, it lasts until a kUncross.
 };
 

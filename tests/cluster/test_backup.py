@@ -52,10 +52,9 @@ def test_backup_under_load_restores_everything_confirmed_before_it(start_exchang
     assert desk.fetch_json("account show 2")["killed"]
     assert desk.fetch_audit_records()[-1]["sequence"] == deposit["sequence"]
     assert desk.fetch_json(DEPOSIT) == deposit | {"duplicate": True}
-    session = open_session(cluster)
-    assert session.query_balance().balance == BALANCE + PRICE
     resume_market(cluster)
     session = open_session(cluster)
+    assert session.query_balance().balance == BALANCE + PRICE
     session.spend_remaining_balance(FULL_QUANTITY - 8000 + 1)
 
 
@@ -169,9 +168,11 @@ def test_restore_on_new_hosts_starts_halted(init_exchange, watch_directory, tmp_
     cluster = Cluster(directory)
     assert {node["host"] for node in cluster.config["nodes"]} == set("def")
     cluster.start_nodes()
-    assert RiskDesk(cluster).export_trades() == trades
+    desk = RiskDesk(cluster)
+    assert desk.export_trades() == trades
+    cluster.passwords["U00002"] = desk.apply_action("login reset-password U00002")["password"]
     for symbol in SYMBOLS:
-        open_session(cluster).expect_order_reject(RejectReason.HALTED, symbol=symbol)
+        open_session(cluster, 2).expect_order_reject(RejectReason.HALTED, symbol=symbol)
     resume_market(cluster)
     for symbol in SYMBOLS:
         open_session(cluster).enter_order(1, symbol=symbol)

@@ -68,6 +68,7 @@ def test_copy_survives_restarts_failovers_trimmed_logs_and_day_rolls(start_with_
     assert desk.export_trades("--day-number", 1) == first_day_trades
     assert desk.fetch_audit_records() == records
     assert desk.fetch_json("account deposit 1 1 --request-id last") == deposit | {"duplicate": True}
+    resume_market(promoted_cluster)
     assert open_session(promoted_cluster).query_balance().balance == BALANCE + parse_price("4")
 
 
@@ -259,6 +260,7 @@ def test_statement_names_the_sequences_that_the_journal_has_lost(start_with_stan
     standby.start_process()
     trade_and_wait(cluster, 20_000, LARGE_ACCOUNT_IDS[0])
     standby.wait_until_current()
+    cluster.run_command("down", "--force")  # Otherwise the standby repairs the file.
     damage_file(min(standby.directory.glob("sequencer/trades.*.segment")))
     promoted_cluster, _ = promote_standby(cluster, standby)
     statement = (promoted_cluster.directory / "loss-statement.generation-0.txt").read_text()
@@ -324,6 +326,7 @@ def test_outdated_secrets_at_the_standby_are_reported(start_with_standby, promot
     password = desk.fetch_json(command)["password"]
     promoted_cluster, _ = promote_standby(cluster, standby)
     promoted_cluster.passwords["U00001"] = password
+    resume_market(promoted_cluster)
     assert open_session(promoted_cluster).query_balance().balance == BALANCE
 
 
@@ -337,6 +340,7 @@ def test_promotion_restores_no_retired_admin_token(start_with_standby, promote_s
     operator = RiskDesk(cluster).create_operator("auditor", "viewer")
     standby.wait_until_current()
     promoted_cluster, _ = promote_standby(cluster, standby)
+    resume_market(promoted_cluster)
     admin_node = promoted_cluster.nodes["admin-0"]
     statuses = [admin_node.send_request("GET", "/api/v1/day/show", token=token)[0]
                 for token in (retired_token, operator.token, promoted_cluster.admin_token)]
@@ -449,6 +453,9 @@ def test_site_is_lost_under_load(create_site_network, init_exchange, watch_direc
     assert set(side_counts.values()) == {2}
     assert not any(map(statement.is_void_match, side_counts))
     assert all(numbers.start - 1 in side_counts for numbers in statement.void_match_ranges)
+    cluster.passwords["U00003"] = desk.apply_action("login reset-password U00003")["password"]
+    open_session(cluster, 3).expect_order_reject(RejectReason.HALTED)
+    resume_market(cluster)
     void_count = 0
     for account_id, trader in load.traders.items():
         exported = {int(row["match_number"]): (int(row["order_id"]), int(row["quantity"]),
@@ -469,8 +476,6 @@ def test_site_is_lost_under_load(create_site_network, init_exchange, watch_direc
     balance = open_session(cluster, load.WITHDRAWAL_ACCOUNT_ID).query_balance().balance
     assert (BALANCE - balance) // parse_price("1") - load.withdrawal_count in (0, 1)
 
-    open_session(cluster, 3).expect_order_reject(RejectReason.HALTED)
-    resume_market(cluster)
     assert desk.fetch_json("account show 1")["killed"]
     open_session(cluster, 2).expect_order_reject(RejectReason.ORDER_QUANTITY_LIMIT, 6)
     for symbol in SYMBOLS:

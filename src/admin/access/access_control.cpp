@@ -2,6 +2,7 @@
 
 #include "admin/access/operator_token.h"
 #include "config/secrets.h"
+#include "stream/held_credentials.h"
 
 namespace kestrel::admin {
 namespace {
@@ -80,8 +81,10 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
     return Caller{};
   }
   std::optional<Caller> caller;
+  bool is_held = false;
   const auto set_caller = [&, token_hash = hash_token(request.token)](const ReferenceData& data) {
-    caller = find_caller(data, token_hash);
+    is_held = is_token_held(token_hash, data, cluster.get_genesis());
+    caller = is_held ? std::nullopt : find_caller(data, token_hash);
   };
   const auto reader = cluster.acquire_reader();
   KESTREL_RETURN_IF_ERROR(reader);
@@ -92,6 +95,11 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
     const auto sequence = (*reader)->fetch_last_sequence();
     KESTREL_RETURN_IF_ERROR(sequence);
     KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, *sequence, set_caller));
+  }
+  if (is_held) {
+    return make_api_error(kUnauthorized,
+                          "the token was restored from a backup or a standby, and is unusable "
+                          "until an administrator runs `market resume` or replaces it");
   }
   if (!caller) {
     return make_api_error(kUnauthorized, "{}", describe_status(RequestStatus::kOperatorRevoked));

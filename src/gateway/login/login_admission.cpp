@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/password.h"
+#include "stream/held_credentials.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -203,7 +204,11 @@ void LoginAdmission::decide_login(LoginIterator entry) {
       login.has_order_id && context_.day.starts_after(login.input_position.sequence);
   const bool can_serve = !is_expired && !precedes_day_start && sessions_.is_accepting_logins() &&
                          !is_unanswerable_probe(login);
-  if (const Login* const credentials = can_serve ? authenticate_client(login) : nullptr) {
+  const Login* const credentials = can_serve ? authenticate_client(login) : nullptr;
+  const bool is_held = credentials != nullptr &&
+                       is_password_held(credentials->credential,
+                                        context_.stream.get_reference_data(), context_.genesis);
+  if (credentials != nullptr && !is_held) {
     return on_admitted_(login, *credentials);
   }
   if (connection == nullptr) {
@@ -212,6 +217,8 @@ void LoginAdmission::decide_login(LoginIterator entry) {
   if (precedes_day_start) {
     connections_.close_with_message(*connection,
                                     "the trading day changed while requests followed the login");
+  } else if (is_held) {  // A client library would stop for good at a rejection.
+    connections_.close_with_message(*connection, "the exchange was restored, and has not resumed");
   } else if (can_serve &&
              context_.stream.has_current_credential(login.barrier, login.request.username)) {
     connections_.reject_login(*connection, soup::LoginRejectReason::kNotAuthorized);

@@ -14,6 +14,7 @@ namespace kestrel::gateway {
 /// What the parts of a SessionServer share.
 struct ServerContext {
   const ClusterConfig& config;
+  const Genesis& genesis;
   const ClockReading& now;  // Of the event that is being handled.
   StreamSubscriber& stream;
   const MarketDay& day;

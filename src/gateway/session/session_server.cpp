@@ -22,7 +22,7 @@ bool is_debug_text(const soup::Packet& packet, std::string_view text) {
 SessionServer::SessionServer(const NodeContext& node, const ClockReading& now,
                              StreamSubscriber& stream, const MarketDay& day, HealthMonitor& health,
                              ConnectionTransport& transport, AccountPort& accounts)
-    : context_{node.config, now, stream, day, transport, accounts, node.metrics},
+    : context_{node.config, node.genesis, now, stream, day, transport, accounts, node.metrics},
       connections_{context_, *this},
       sessions_{context_, connections_, node.nonce},
       admission_{context_, health, connections_, sessions_,

@@ -62,7 +62,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_THAT(
       loaded.accounts.at(0),
       testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, genesis_.accounts[0].limits, true,
-                         testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1}, true));
+                         testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1}, true, false));
   EXPECT_EQ(loaded.logins.at(0).credential, genesis_.logins[0].credential);
   EXPECT_EQ(loaded.logins.at(0).account_ids, genesis_.logins[0].account_ids);
   EXPECT_EQ(compute_fingerprint(loaded), compute_fingerprint(genesis_));
@@ -116,7 +116,7 @@ TEST_F(GenesisFileTest, UpgradeOfVersion3KeepsTheIdAndFixesTheEngineCount) {
   const Genesis stored = load_genesis(deployment).value();
   EXPECT_THAT(stored.accounts.at(0),
               testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, AccountLimits{Money{2}}, false,
-                                 testing::IsEmpty(), Money{}, kDefaultFirm, false));
+                                 testing::IsEmpty(), Money{}, kDefaultFirm, false, false));
   EXPECT_THAT(stored.logins.at(0).account_ids, testing::ElementsAre(AccountId{7}));
   EXPECT_EQ(stored.completed_requests.at(0).sequence, Sequence{13});
   EXPECT_EQ(stored.market.day_number, 6U);

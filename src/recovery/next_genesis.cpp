@@ -1,0 +1,167 @@
+#include "recovery/next_genesis.h"
+
+#include <algorithm>
+
+#include "stream/trading_day.h"
+
+namespace kestrel {
+namespace {
+
+/// Returns the status that an engine without orders would report after `action`. An auction without
+/// orders sets no price.
+InstrumentStatus apply_action(InstrumentStatus status, const TradingAction& action,
+                              CrossType default_cross) {
+  using enum TradingPhase;
+  const bool is_call = action.kind == TradingAction::Kind::kCall;
+  const bool is_uncross = action.kind == TradingAction::Kind::kUncross;
+  if (is_call) {
+    if (action.cross != CrossType::kNone || status.phase != kCall) {
+      status.cross = action.cross != CrossType::kNone ? action.cross : default_cross;
+    }
+    status.phase = kCall;
+  } else if (is_uncross && (status.phase == kCall || status.phase == kCrossing)) {
+    status.phase = std::exchange(status.cross, CrossType::kNone) == CrossType::kClosing
+                       ? kClosed
+                       : kContinuous;
+  }
+  return status;
+}
+
+/// The same for the start or the end of a day.
+InstrumentStatus apply_market_change(InstrumentStatus status, bool is_open) {
+  using enum TradingPhase;
+  if (is_open && status.phase == kClosed) {
+    status.phase = kContinuous;
+  } else if (!is_open && (status.phase == kCall || status.phase == kCrossing)) {
+    status.phase = kClosed;
+    status.cross = CrossType::kNone;
+  }
+  return status;
+}
+
+/// The engine may have reported the effect of some commands already, which changes no result.
+InstrumentStatus complete_commands(const Instrument& instrument, const ExchangeState& state,
+                                   std::span<const UnconfirmedCommand> commands) {
+  InstrumentStatus status = state.get_reference_data().get_trading_data().get_status(instrument.id);
+  const auto is_market_change = [&](const UnconfirmedCommand& command) {
+    return command.engine_id == instrument.engine_id &&
+           command.event.type == EventType::kMarketChanged;
+  };
+  const auto first_change = std::ranges::find_if(commands, is_market_change);
+  bool is_open = first_change == commands.end() ? state.get_market().phase == MarketPhase::kOpen
+                                                : !is_day_start(first_change->event);
+  const bool has_traded_today = state.get_last_prices().get_price(instrument.id) != Price{};
+  for (const UnconfirmedCommand& command : commands) {
+    if (is_market_change(command)) {
+      is_open = is_day_start(command.event);
+      status = apply_market_change(status, is_open);
+    } else if (command.engine_id == instrument.engine_id &&
+               command.event.type == EventType::kTradingAction) {
+      const auto action = command.event.get_body<TradingAction>();
+      const bool is_in_scope =
+          action.scope.is_market() || action.scope.instrument_id == instrument.id;
+      if (is_in_scope && !(action.kind == TradingAction::Kind::kUncross && instrument.is_halted)) {
+        status =
+            apply_action(status, action,
+                         is_open && has_traded_today ? CrossType::kReopening : CrossType::kOpening);
+      }
+    }
+  }
+  return status;
+}
+
+TradingData derive_trading_data(const ExchangeState& state,
+                                std::span<const UnconfirmedCommand> commands, bool is_restore) {
+  TradingData data = state.get_reference_data().get_trading_data();
+  for (const Instrument& instrument : state.get_reference_data().get_instruments()) {
+    if (!instrument.is_delisted()) {
+      data.apply_event(make_event(EventType::kInstrumentStatus, kNoAccount,
+                                  complete_commands(instrument, state, commands)));
+    }
+  }
+  if (is_restore) {
+    data.apply_event(
+        make_event(EventType::kTradingAction, kNoAccount,
+                   TradingAction{.kind = TradingAction::Kind::kHalt, .holds_credentials = true}));
+  }
+  return data;
+}
+
+/// A retained credit bounds an account's use until the engines have measured that. Without orders,
+/// the ledger has the exact use.
+RiskSettings derive_risk_settings(const ExchangeState& state) {
+  RiskSettings settings = state.get_risk_settings();
+  const LedgerStore& ledgers = state.get_ledgers();
+  for (const auto& [account_id, credit] : state.get_risk_settings().get_retained_credits()) {
+    const AccountIndex index = ledgers.find_index(account_id);
+    const AccountLedger ledger = ledgers.get_ledger(index);
+    const Money net_filled = ledgers.get_net_filled(index);
+    const Money use = std::min(
+        credit, ledger.is_net() ? std::max(net_filled, Money{} - net_filled) : ledger.filled);
+    settings.apply_event(make_event(
+        EventType::kCreditRetained, kNoAccount,
+        AccountAmount{
+            .account_id = account_id, .has_amount = use > ledger.balance, .amount = use}));
+  }
+  return settings;
+}
+
+std::vector<LastTrade> list_last_trades(const ExchangeState& state) {
+  std::vector<LastTrade> trades;
+  for (const Instrument& instrument : state.get_reference_data().get_instruments()) {
+    const bool has_traded_today = state.get_last_prices().get_price(instrument.id) != Price{};
+    trades.push_back({state.get_last_price(instrument.id),
+                      has_traded_today ? state.get_market().day_number : 0});
+  }
+  return trades;
+}
+
+}  // namespace
+
+Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedCommand> commands,
+                     const GenesisOptions& options) {
+  const ReferenceData& data = state.get_reference_data();
+  const RiskSettings risk = derive_risk_settings(state);
+  Genesis genesis{
+      .generation = static_cast<std::uint8_t>(state.get_generation() + 1),
+      .instruments = {data.get_instruments().begin(), data.get_instruments().end()},
+      .market = state.get_market(),
+      .firms = {risk.get_firms().begin(), risk.get_firms().end()},
+      .engine_count = std::max<std::uint8_t>(options.engine_count, state.get_market().engine_count),
+      .reference_events = risk.list_genesis_events(),
+      .rule_version = std::max(options.rule_version,
+                               options.is_restore ? RuleVersion::kRelease041 : kOldestRuleVersion)};
+  const bool has_041_rules = genesis.rule_version >= RuleVersion::kRelease041;
+  if (has_041_rules) {
+    genesis.last_trades = list_last_trades(state);
+  }
+  derive_trading_data(state, commands, options.is_restore)
+      .append_genesis_events(genesis.instruments, genesis.reference_events);
+  data.get_operator_table().append_genesis_events(genesis.reference_events);
+  for (const auto& [username, login] : data.get_logins()) {
+    genesis.logins.push_back(login);
+  }
+  for (Firm& firm : genesis.firms) {
+    firm.is_kill_pending = false;
+  }
+  if (genesis.market.phase == MarketPhase::kClosing) {
+    genesis.market.phase = MarketPhase::kClosed;
+  }
+  for (AccountIndex index = 0; index < state.get_ledgers().get_count(); ++index) {
+    const AccountLedger ledger = state.get_ledgers().get_ledger(index);
+    const auto restricted = std::span{ledger.restricted_instruments}.first(ledger.restricted_count);
+    genesis.accounts.push_back({ledger.account_id,
+                                ledger.balance,
+                                ledger.filled,
+                                ledger.limits,
+                                ledger.is_killed,
+                                {restricted.begin(), restricted.end()},
+                                state.get_ledgers().get_net_filled(index),
+                                ledger.firm_id,
+                                ledger.is_closed,
+                                has_041_rules && ledger.is_killed_by_firm});
+  }
+  return genesis;
+}
+
+}  // namespace kestrel
