@@ -544,8 +544,9 @@ def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, a
     restore_backup(fix_adapter, cluster, tmp_path / "backup")
     if not has_stored_owner:  # As after the upgrade from 0.4.0.
         fix_adapter.stop_process()
-        with contextlib.closing(sqlite3.connect(fix_adapter.state_directory / "fix.sqlite")) as file:
-            file.execute("DROP TABLE IF EXISTS login_owners")
+        path = fix_adapter.state_directory / "fix.sqlite"
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            database.execute("DROP TABLE IF EXISTS login_owners")
         fix_adapter.start_process()
     connection = log_on_with_new_login(account_id, connection.next_number)
     connection.send_message({"MsgType": "2", "BeginSeqNo": 1, "EndSeqNo": 0})
