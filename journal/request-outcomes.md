@@ -27,3 +27,18 @@ changed an account that had left it. Three hashes identified a request, and two 
 A copy of all ledgers for each page is too slow for an export, and a cache that the client's cursor refreshes is no
 authorization. `FirmDirectory` therefore applies the stream's assignments between two readings, and copies only after a long gap. A
 follower of the order export allows a short gap only, so that a drop copy never makes an admin node read a busy stream.
+
+`account list`, `account top` and `firm show` select their accounts once, and then ask the gateways. An account that moves during such a query
+can show the use that it has up to a second later. Checking again would double the copies of each console's refresh.
+
+## Cost
+
+Three alternating runs on 4 shared CPUs of a busy host, with an idle stream, 20,000 accounts, and one firm's 200,000 trade reports. Exports under
+a peak load were not measured.
+
+| | 0.4.0 | After |
+|---|---|---|
+| A creating import of 20,000 accounts with logins | 0.53 to 0.92 s | 0.62 to 0.83 s |
+| A firm operator's trade export | 0.13 to 0.18 s | 0.16 to 0.17 s |
+| Its order export | 0.67 to 0.79 s | 0.68 to 0.75 s |
+| Its `account balance`, median of 200 | 3.1 to 3.9 ms | 3.5 to 4.1 ms |

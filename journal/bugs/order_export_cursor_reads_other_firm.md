@@ -12,6 +12,7 @@ before they read.
 
 Fix: Each page selects the accounts at the stream's newest sequence, and checks them again once it has the events. A
 query for one account or login is authorized again after its handler.
+`login sessions` selects the firm's logins after the gateways have answered.
 
 Test: `test_no_query_of_any_admin_node_has_an_account_that_has_left` and
 `test_query_that_waits_for_a_gateway_shows_nothing_after_the_move`.

@@ -1,6 +1,7 @@
 """Tests that an account's firm is checked where it is used, when the account changes firms."""
 
 import http.client
+import json
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
@@ -103,6 +104,20 @@ def test_query_that_waits_for_a_gateway_shows_nothing_after_the_move(cluster, de
         session.query_balance()
         cluster.set_fault_rules("gateway")
         assert not any("1004242." in query.result().text for query in queries)
+
+
+def test_session_list_selects_the_firms_logins_after_the_gateways_answer(cluster, desk, operator):
+    session = open_session(cluster, "MOVED")
+    cluster.gateways[1].pause()
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(send_query, cluster.nodes["admin-0"], "login sessions", {},
+                                operator.token)
+        desk.run_command("account set-firm", MOVED_ID, "RIVAL")
+        cluster.gateways[1].resume()
+        body = json.loads(query.result().text)
+    session.query_balance()
+    # Without that gateway, the query has timed out, and may have ended before the move.
+    assert body["sessions"] == [] or body["unresponsive_gateways"] == ["gateway-1"]
 
 
 @pytest.mark.parametrize("command", [

@@ -27,8 +27,6 @@ Json describe_session(const SessionSummary& session, NodeId gateway) {
 }  // namespace
 
 ApiResult<Json> list_sessions(Call& call) {
-  const auto members = FirmMembers::fetch(call);
-  KESTREL_RETURN_IF_ERROR(members);
   const auto deployment = call.get_cluster().load_current_deployment();
   std::vector<std::pair<NodeId, std::future<Result<std::string>>>> replies;
   for (const NodeConfig& node : deployment->nodes) {
@@ -52,6 +50,9 @@ ApiResult<Json> list_sessions(Call& call) {
       sessions.emplace(session->username, std::pair{*session, gateway});
     }
   }
+  // After the sessions, so that none is of a login that has left the firm.
+  const auto members = FirmMembers::fetch(call);
+  KESTREL_RETURN_IF_ERROR(members);
   const auto selected_name = call.find_value<Username>("username");
   bool is_known = true;
   Json rows = Json::array();
