@@ -22,6 +22,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Logins at the gateway, without clocks](gateway-logins.md)
 - [When a control is confirmed](controls.md)
 - [Exact request ids](request-ids.md)
+- [One outcome for a request, and one reading of a firm's accounts](request-outcomes.md)
 
 ## Engines
 

@@ -1,6 +1,6 @@
 # drop_copy_follows_account_to_next_firm: A drop copy silently lost the trades of an account that left the firm
 
-Status: fixed, with the limit under Cost
+Status: open in part: the new firm still gets the account's earlier events
 
 Found by: a model tester.
 
@@ -15,6 +15,8 @@ account's unsent events, because its fills of the day move with it, but without 
 [labels](rejects_show_previous_firms_login.md).
 
 Test: `test_drop_copy_reports_an_account_that_left_the_firm_during_its_absence`.
+`test_drop_copy_has_no_event_from_before_its_account_joined` is expected to fail: to withhold those events exactly, the
+move needs a position in each engine's log, which it does not have.
 
 Cost: One `account list` at each logon and each change. The state directory has one more table, which 0.4.0 ignores. An
 account that both joins and leaves within one absence is not noticed.

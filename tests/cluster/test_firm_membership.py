@@ -1,5 +1,6 @@
 """Tests that an account's firm is checked where it is used, when the account changes firms."""
 
+import contextlib
 import http.client
 import json
 import urllib.parse
@@ -8,6 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from kestrel_client import RejectReason
+from support.cluster import kill_nodes
+from support.fix import DropCopy, log_on
+from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_until
 from test_operators import format_path, list_routes, select_parameters
@@ -185,3 +189,32 @@ def test_firms_export_resumes_after_the_last_rows_account_has_left(cluster, desk
     result = operator.run_command("trades export --resume --format", output_format, "--output",
                                   tmp_path / "firm", expected_exit_code=1)
     assert "does not contain the file's last row" in result.stderr
+
+
+def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange):
+    cluster = start_exchange(options=["--account-services=4"])
+    desk = RiskDesk(cluster)
+    desk.run_command("firm create OWN")
+    desk.run_command("account set-firm 2 OWN")
+    cluster.passwords["copy"] = desk.create_operator("copy", "viewer", "OWN").token
+    with contextlib.closing(DropCopy(cluster)) as server:
+        copy = log_on(server, login="copy")
+        open_session(cluster, 2).enter_order(1)
+        copy.skip_to_message(ExecType=0)
+        kill_nodes([cluster.nodes[f"account-service-{index}"] for index in (1, 3)])
+        open_session(cluster, 4).execute_order(1, side="S")
+        copy.skip_to_message(ExecType="F")
+
+
+@pytest.mark.xfail(reason="drop_copy_follows_account_to_next_firm: no log orders a move and an "
+                          "order event", raises=pytest.fail.Exception, strict=True)
+def test_drop_copy_has_no_event_from_before_its_account_joined(cluster, desk, operator):
+    cluster.passwords["rival"] = desk.create_operator("rival", "viewer", "RIVAL").token
+    session = open_session(cluster, "MOVED")
+    session.enter_order(1, client_order_id="before")
+    desk.run_command("account set-firm", MOVED_ID, "RIVAL")
+    session.enter_order(1, client_order_id="after")
+    with contextlib.closing(DropCopy(cluster)) as server:
+        report = log_on(server, login="rival").receive_message()
+        if report["ClOrdID"] != "after":
+            pytest.fail(f"the first report is {report}")
