@@ -7,6 +7,8 @@
 #include <cctype>
 #include <charconv>
 #include <map>
+#include <set>
+#include <sstream>
 
 #include "config/csv_tokenizer.h"
 #include "config/spreadsheet_number.h"
@@ -22,6 +24,9 @@ constexpr std::size_t kChunkSize = 64 << 10;  // The header must be in the first
 constexpr std::size_t kAbsent = SIZE_MAX;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr char kCommentPrefix = '#';
+// A column with this many different words has names, such as 3M, and no limits.
+constexpr std::size_t kTextColumnWordCount = 5;
+constexpr std::array<std::string_view, 6> kFlagChoices{"false", "true", "no", "yes", "0", "1"};
 
 std::string normalize_name(std::string_view name) {
   std::string normalized;
@@ -183,6 +188,13 @@ class CsvReader {
               ? fmt::format("the limit is {} columns", CsvTokenizer::kMaxCellCount)
               : "a quotation mark is misplaced or not closed");
     }
+    if (result_ && chunk.empty()) {
+      for (const auto& [index, column] : unknown_columns_) {
+        if (column.amount_error && column.words.size() < kTextColumnWordCount) {
+          return tl::unexpected{*column.amount_error};
+        }
+      }
+    }
     return result_;
   }
 
@@ -191,6 +203,12 @@ class CsvReader {
   }
 
  private:
+  struct UnknownColumn {
+    std::string header;
+    std::set<std::string> words;        // At most kTextColumnWordCount cells that are no amounts.
+    std::optional<Error> amount_error;  // For its first amount that can be a name.
+  };
+
   void on_row(Cells cells) {
     row_.row_number_ = tokenizer_.get_row_number();
     if (row_.row_number_ < header_row_number_) {
@@ -260,10 +278,22 @@ class CsvReader {
     if (!header.empty()) {
       ignored_headers_.push_back(header);
     }
+    for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
+      // Such a limit is usually absent, so only a header with its first word can be meant as it.
+      const std::string_view limit_name = row_.columns_[column].name;
+      if (cell_indexes_[column] == kAbsent && !row_.columns_[column].may_be_misnamed &&
+          row_.columns_[column].split_check == SplitCheck::kMoney &&
+          name.starts_with(limit_name.substr(0, limit_name.find('_'))) &&
+          resembles_limit(header, {})) {
+        return make_row_error(fmt::format(
+            R"(unknown column "{0}" looks like a limit; rename it to {1}, or to "{2}{0}" to ignore it)",
+            header, limit_name, kCommentPrefix));
+      }
+    }
     if (absent_names_.empty()) {
       return {};
     }
-    unknown_columns_.emplace(index, header);
+    unknown_columns_[index].header = header;
     return resembles_limit(header, absent_names_)
                ? make_unknown_column_error(header, "looks like a limit")
                : Result<>{};
@@ -296,13 +326,9 @@ class CsvReader {
           "found {} cells but the header has {}; quote any cell that contains the delimiter",
           cells.size(), header_width_));
     }
-    for (const auto& [index, header] : unknown_columns_) {
-      if (index >= cells.size()) {
-        break;
-      }
-      if (resembles_amount(cells[index])) {
-        has_invalid_header_ = true;
-        return make_unknown_column_error(header, fmt::format("holds the number {}", cells[index]));
+    for (auto& [index, column] : unknown_columns_) {
+      if (index < cells.size() && !cells[index].empty()) {
+        KESTREL_RETURN_IF_ERROR(check_unknown_cell(cells[index], column));
       }
     }
     for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
@@ -315,6 +341,26 @@ class CsvReader {
     }
     KESTREL_RETURN_IF_ERROR(check_split_columns(cells));
     return handle_row_(row_);
+  }
+
+  /// An amount of digits and letters can be a name, which only the column's other cells show.
+  Result<> check_unknown_cell(const std::string& cell, UnknownColumn& column) {
+    if (!resembles_amount(cell)) {
+      if (column.words.size() < kTextColumnWordCount) {
+        column.words.insert(cell);
+      }
+      return {};
+    }
+    const auto error =
+        make_unknown_column_error(column.header, fmt::format("holds the number {}", cell));
+    const auto is_alphanumeric = [](unsigned char byte) { return std::isalnum(byte) != 0; };
+    if (!std::ranges::all_of(cell, is_alphanumeric) ||
+        cell.find_first_not_of("0123456789") == std::string::npos) {
+      has_invalid_header_ = true;
+      return error;
+    }
+    column.amount_error = column.amount_error.value_or(error.value());
+    return {};
   }
 
   /// A row may omit its last optional cells, so an unquoted number need not make it too long.
@@ -350,8 +396,8 @@ class CsvReader {
 
   /// Returns whether the row has every cell, and shows that no split at `split_index` supplied one:
   /// it does not omit its last empty cell, an earlier amount has its thousands in one cell, or a
-  /// later word is in its own column. A row can mix both styles, as 90000,2,500 does, so the
-  /// earlier amount does not count for a kMoney cell below 100.
+  /// later word would be invalid in the previous column. A row can mix both styles, as 90000,2,500
+  /// does, so the earlier amount does not count for a kMoney cell below 100.
   [[nodiscard]] bool has_aligned_cells(Cells cells, std::size_t split_index,
                                        SplitCheck check) const {
     if (cells.size() < header_width_) {
@@ -363,11 +409,18 @@ class CsvReader {
       const std::string_view text = row_.cells_[column];
       const bool is_amount = row_.columns_[column].split_check != SplitCheck::kNone;
       if (cell_indexes_[column] < split_index ? is_amount && has_thousands(text) && !is_small_money
-                                              : !text.empty() && !resembles_amount(text)) {
+                                              : !text.empty() && !resembles_amount(text) &&
+                                                    !accepts_any_word(cell_indexes_[column] - 1)) {
         return true;
       }
     }
     return cells.back().empty();
+  }
+
+  [[nodiscard]] bool accepts_any_word(std::size_t cell_index) const {
+    const auto entry = std::ranges::find(cell_indexes_, cell_index);
+    return entry != cell_indexes_.end() &&
+           row_.columns_[entry - cell_indexes_.begin()].accepts_any_word;
   }
 
   /// The first cell is an id or a symbol, which has no grouping.
@@ -385,9 +438,9 @@ class CsvReader {
   std::uint64_t header_row_number_;
   CsvTokenizer tokenizer_;
   CsvRow row_;
-  std::vector<std::size_t> cell_indexes_;               // By column; kAbsent if the file lacks it.
-  std::vector<std::string_view> absent_names_;          // Of optional columns.
-  std::map<std::size_t, std::string> unknown_columns_;  // Headers by cell index.
+  std::vector<std::size_t> cell_indexes_;       // By column; kAbsent if the file lacks it.
+  std::vector<std::string_view> absent_names_;  // Of optional columns.
+  std::map<std::size_t, UnknownColumn> unknown_columns_;  // By cell index.
   std::vector<std::string> ignored_headers_;
   std::map<std::uint64_t, std::vector<std::string>> title_rows_;  // By row number.
   std::size_t header_width_ = 0;  // Without the empty cells at its end.
@@ -442,7 +495,11 @@ Result<Price> CsvRow::parse_price(std::size_t column) const {
 
 Result<std::size_t> CsvRow::parse_choice(std::size_t column,
                                          std::span<const std::string_view> choices) const {
-  const std::string_view text = cells_[column];
+  return find_choice(column, cells_[column], choices);
+}
+
+Result<std::size_t> CsvRow::find_choice(std::size_t column, std::string_view text,
+                                        std::span<const std::string_view> choices) const {
   const auto exact_match = std::ranges::find(choices, text);
   const std::size_t index =
       exact_match == choices.end() ? find_name(choices, text) : exact_match - choices.begin();
@@ -454,11 +511,21 @@ Result<std::size_t> CsvRow::parse_choice(std::size_t column,
 }
 
 Result<bool> CsvRow::parse_flag(std::size_t column) const {
-  constexpr std::array<std::string_view, 6> kChoices{"false", "true", "no", "yes", "0", "1"};
   if (is_empty(column)) {
     return false;
   }
-  return parse_choice(column, kChoices).map([](std::size_t index) { return index % 2 == 1; });
+  return parse_choice(column, kFlagChoices).map([](std::size_t index) { return index % 2 == 1; });
+}
+
+Result<std::vector<bool>> CsvRow::parse_flags(std::size_t column) const {
+  std::vector<bool> flags;
+  std::istringstream stream{std::string{cells_[column]}};
+  for (std::string word; stream >> word;) {
+    const auto index = find_choice(column, word, kFlagChoices);
+    KESTREL_RETURN_IF_ERROR(index);
+    flags.push_back(*index % 2 == 1);
+  }
+  return flags;
 }
 
 tl::unexpected<Error> CsvRow::make_cell_error(std::size_t column, std::string_view message) const {

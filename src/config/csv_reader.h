@@ -26,6 +26,7 @@ struct CsvColumn {
   /// While the file lacks this optional column, an unknown one that may be it is refused.
   bool may_be_misnamed = true;
   std::string_view alias;  // Another header, for a file without `name`.
+  bool accepts_any_word = false;
 };
 
 /// One data row. `column` is an index into the columns given to read_csv, whatever their order in
@@ -47,6 +48,8 @@ class CsvRow {
                                                  std::span<const std::string_view> choices) const;
   /// Accepts true, yes and 1, and their opposites. An empty cell is false.
   [[nodiscard]] Result<bool> parse_flag(std::size_t column) const;
+  /// As parse_flag, for each of the cell's words.
+  [[nodiscard]] Result<std::vector<bool>> parse_flags(std::size_t column) const;
 
   [[nodiscard]] tl::unexpected<Error> make_cell_error(std::size_t column,
                                                       std::string_view message) const;
@@ -54,6 +57,8 @@ class CsvRow {
  private:
   friend class CsvReader;
 
+  [[nodiscard]] Result<std::size_t> find_choice(std::size_t column, std::string_view text,
+                                                std::span<const std::string_view> choices) const;
   template <typename Parser>
   auto parse_number(std::size_t column, bool is_integer, Parser parse) const;
   /// Fails once the file has both a number such as 1.234 and one that needs a decimal comma.

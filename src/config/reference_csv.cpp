@@ -1,5 +1,7 @@
 #include "config/reference_csv.h"
 
+#include <fmt/format.h>
+
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <charconv>
@@ -30,6 +32,7 @@ enum AccountColumn : std::uint8_t {
   kLogins,
   kCancelOnDisconnect,
   kEngines,
+  kFirmState,
 };
 constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {"account_id"},
@@ -44,13 +47,18 @@ constexpr std::array<CsvColumn, 10> kAccountColumns{{
     {.name = "restricted_symbols", .is_required = false, .may_be_misnamed = false},
 }};
 
-constexpr std::array<CsvColumn, 6> kImportColumns{{
+constexpr std::array<CsvColumn, 7> kImportColumns{{
     {.name = "mode", .is_required = false, .may_be_misnamed = false},
-    {.name = "firm", .is_required = false, .may_be_misnamed = false},
+    {.name = "firm", .is_required = false, .may_be_misnamed = false, .accepts_any_word = true},
     {"firm_limit", false, SplitCheck::kMoney, /*may_be_misnamed=*/false},
-    {.name = "logins", .is_required = false, .may_be_misnamed = false, .alias = "login"},
+    {.name = "logins",
+     .is_required = false,
+     .may_be_misnamed = false,
+     .alias = "login",
+     .accepts_any_word = true},
     {.name = "cancel_on_disconnect", .is_required = false, .may_be_misnamed = false},
     {.name = "engines", .is_required = false, .may_be_misnamed = false},
+    {.name = "firm_state", .is_required = false, .may_be_misnamed = false},
 }};
 
 enum InstrumentColumn : std::uint8_t {
@@ -189,6 +197,23 @@ Result<> read_logins(const CsvRow& row, std::vector<AccountRow::Binding>& logins
   return {};
 }
 
+/// The cell has one flag for all `logins`, or one for each.
+Result<> read_disconnect_flags(const CsvRow& row, std::span<AccountRow::Binding> logins) {
+  const auto flags = row.parse_flags(kCancelOnDisconnect);
+  KESTREL_RETURN_IF_ERROR(flags);
+  if (flags->size() > 1 && flags->size() != logins.size()) {
+    return row.make_cell_error(kCancelOnDisconnect,
+                               fmt::format("{} flags for {} logins", flags->size(), logins.size()));
+  }
+  if (logins.empty() && *flags == std::vector{true}) {
+    return row.make_cell_error(kCancelOnDisconnect, "the row has no login");
+  }
+  for (std::size_t index = 0; index < logins.size() && !flags->empty(); ++index) {
+    logins[index].cancel_on_disconnect = (*flags)[std::min(index, flags->size() - 1)];
+  }
+  return {};
+}
+
 Result<> read_import_cells(const CsvRow& row, AccountRow& account) {
   const auto parse_amount = [&](std::size_t column) {
     Money amount;
@@ -218,14 +243,17 @@ Result<> read_import_cells(const CsvRow& row, AccountRow& account) {
   KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kFirm, account.firm, parse_firm));
   KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kFirmLimit, account.firm_limit, parse_amount));
   KESTREL_RETURN_IF_ERROR(read_logins(row, account.logins));
-  KESTREL_RETURN_IF_ERROR(
-      read_optional_cell(row, kCancelOnDisconnect, account.cancel_on_disconnect, parse_flag));
+  KESTREL_RETURN_IF_ERROR(read_disconnect_flags(row, account.logins));
   KESTREL_RETURN_IF_ERROR(read_optional_cell(row, kEngines, account.engines, parse_engines));
   if (account.firm_limit && !account.firm) {
     return row.make_cell_error(kFirmLimit, "the row has no firm");
   }
-  if (account.cancel_on_disconnect.value_or(false) && account.logins.empty()) {
-    return row.make_cell_error(kCancelOnDisconnect, "the row has no login");
+  if (!row.is_empty(kFirmState)) {
+    constexpr std::array<std::string_view, 4> kStates{"active", "suspended", "kill_pending",
+                                                      "killed"};
+    const auto index = row.parse_choice(kFirmState, kStates);
+    KESTREL_RETURN_IF_ERROR(index);
+    account.is_firm_blocked = *index != 0;
   }
   for (const std::size_t column : {kKilled, kKillPending}) {
     KESTREL_RETURN_IF_ERROR(parse_flag(column).map([&](bool flag) {
@@ -375,7 +403,20 @@ Result<std::vector<Instrument>> load_instruments(const CsvSource& source, std::s
     KESTREL_RETURN_IF_ERROR(check_unique(row, kSymbol, instrument->symbol, rows_by_symbol));
     return on_valid_row ? on_valid_row(row) : Result<>{};
   };
-  KESTREL_RETURN_IF_ERROR(read_csv(source, kInstrumentColumns, read_row));
+  constexpr std::size_t kMaxErrorCount = 65'535;  // As many as the exchange can have instruments.
+  std::vector<std::string> errors;
+  CsvSource listing_source = source;
+  listing_source.on_invalid_row = [&](std::uint64_t, const Error& error) {
+    if (errors.size() < kMaxErrorCount) {
+      errors.push_back(error.message);
+    }
+  };
+  if (const auto result = read_csv(listing_source, kInstrumentColumns, read_row); !result) {
+    errors.push_back(result.error().message);
+  }
+  if (!errors.empty()) {
+    return make_error("{}", fmt::join(errors, "\n"));
+  }
   if (instruments.empty()) {
     return make_error("{} contains no instruments", source.path.native());
   }

@@ -26,6 +26,7 @@ struct AccountRow {
   struct Binding {
     Username username{};
     std::optional<std::uint8_t> user_ref_index;  // Orders the login's new accounts.
+    std::optional<bool> cancel_on_disconnect;
   };
 
   std::uint64_t row_number = 0;
@@ -38,11 +39,11 @@ struct AccountRow {
   std::optional<FirmName> firm;
   std::optional<Money> firm_limit;
   std::vector<Binding> logins;
-  std::optional<bool> cancel_on_disconnect;
   std::optional<EngineMask> engines;
   // An import cannot set these controls.
   const char* kill_column = nullptr;  // The name of one that is true.
   std::string restricted_symbols;
+  bool is_firm_blocked = false;
 };
 
 /// Returns the valid rows. `source` has an `on_invalid_row`.
@@ -50,7 +51,8 @@ struct AccountRow {
                                                                 bool requires_balance);
 
 /// Reads instruments.csv. Ids follow file order; rows without an engine are assigned round-robin.
-/// A row can name an engine below `engine_limit`, which defaults to `engine_count`.
+/// A row can name an engine below `engine_limit`, which defaults to `engine_count`. The error
+/// has a line for each invalid row.
 [[nodiscard]] Result<std::vector<Instrument>> load_instruments(
     const CsvSource& source, std::size_t engine_count, const CsvRowHandler& on_valid_row = {},
     std::optional<std::size_t> engine_limit = {});

@@ -284,3 +284,64 @@ def test_set_firm_follows_a_long_chain_of_logins(desk, write_file):
     desk.run_command("firm create NORTH")
     desk.run_command("account set-firm", account_ids[-1], "NORTH")
     assert list(export_rows(desk, "--firm", "NORTH")) == list(account_ids)
+
+
+def test_export_carries_each_logins_cancel_on_disconnect(start_exchange, desk, write_file):
+    expected_flags = {"ALGO": True, "BOT": True, "MANUAL": False, "ROBOT": True}
+    desk.run_command("firm create alpha")
+    desk.run_command("account create 1001 --firm alpha")
+    for name, flag in expected_flags.items():
+        desk.run_command("login create", name, 1001, "--cancel-on-disconnect", str(flag).lower())
+    path = write_file(desk.run_command("account export --firm alpha").stdout)
+    other_desk = RiskDesk(start_exchange())
+    other_desk.run_command("account import", path)
+    assert {name: other_desk.fetch_json("login show", name)["cancel_on_disconnect"]
+            for name in expected_flags} == expected_flags
+
+
+@pytest.mark.parametrize("verb", ["kill", "suspend"])
+def test_import_does_not_drop_a_firms_block(start_exchange, desk, write_file, verb):
+    for command in ["firm create alpha", "account create 1001 --firm alpha", f"firm {verb} alpha"]:
+        desk.run_command(command)
+    path = write_file(desk.run_command("account export --firm alpha").stdout)
+    assert "column firm_state: a file cannot set this control" in RiskDesk(
+        start_exchange()).expect_refusal("invalid_argument", "account import", path)
+    desk.run_command("account import --update", path)
+
+
+@pytest.mark.parametrize("text, expected_error", [
+    ("account_id,balance,firm,logins\n1001,2,500,north\n", '"2,500" can be one number'),
+    ("account_id,balance,max_order_notional,max_order_quantity,max_open_orders,"
+     "max_messages_per_second,self_trade_prevention,firm,Firm Limit (USD)\n"
+     "1001,5000,,,,,,north,10000\n", "rename it to firm_limit")])
+def test_ambiguous_firm_cells_are_refused(desk, write_file, text, expected_error):
+    assert expected_error in desk.expect_refusal("invalid_argument", "account import",
+                                                 write_file(text))
+
+
+def test_text_column_may_have_a_name_that_resembles_an_amount(desk, write_file):
+    rows = [f"N{index},0.01,50,{name}\n" for index, name in enumerate(
+        ["3M", "Abbott", "Adobe", "Aflac", "Airbnb", "Akamai"])]
+    header = "symbol,tick_size,reference_price,Name\n"
+    assert "holds the number 3M" in desk.expect_refusal(
+        "invalid_argument", "instrument import", write_file(header + "".join(rows[:2])))
+    path = write_file(header + "".join(rows))
+    assert desk.fetch_json("instrument import", path)["row_count"] == 6
+
+
+@pytest.mark.parametrize("rows", [
+    "A,0,50\nB,x,50\nC,0.01,-5\n",
+    pytest.param("SYM000,0.01,50\nSYM001,0.01,50\nSYM002,0.01,50\n", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="journal/bugs/instrument_import_lists_one_invalid_row.md"))],
+    ids=["malformed", "listed"])
+def test_refused_instrument_import_lists_every_invalid_row(desk, write_file, rows):
+    path = write_file("symbol,tick_size,reference_price\n" + rows)
+    error = desk.run_command("instrument import", path, expected_exit_code=1).stderr
+    assert all(f"row {number}," in error for number in [2, 3, 4])
+
+
+def test_audit_filter_has_an_import_that_changes_only_the_engine_set(desk, write_file):
+    desk.run_command("account import --update", write_file("account_id,engines\n7,0\n"))
+    assert [row["action"] for row in desk.fetch_audit_records("--account-id", 7)] == [
+        "account import"]

@@ -24,14 +24,15 @@ std::string fold_case(const FirmName& name) {
 }
 
 bool has_control(const AccountRow& row) {
-  return row.kill_column != nullptr || !row.restricted_symbols.empty();
+  return row.kill_column != nullptr || !row.restricted_symbols.empty() || row.is_firm_blocked;
 }
 
 /// No request has these cells, but a file that differs in one is not a repeat.
 std::uint32_t hash_controls(std::span<const AccountRow> rows) {
   std::string text;
   for (const AccountRow& row : rows | std::views::filter(has_control)) {
-    text += fmt::format("{} {} {}\n", row.id, row.kill_column != nullptr, row.restricted_symbols);
+    text += fmt::format("{} {} {}{}\n", row.id, row.kill_column != nullptr, row.restricted_symbols,
+                        row.is_firm_blocked ? "\tfirm" : "");
   }
   return text.empty() ? 0 : XXH32(text.data(), text.size(), 0);
 }
@@ -152,7 +153,7 @@ ApiResult<> ImportPlan::read_rows(const Call& call) {
       merge_setting(firms_[*row.firm], row.firm_limit, {row.row_number, "firm_limit"});
     }
     for (const AccountRow::Binding& binding : row.logins) {
-      merge_setting(logins_[binding.username], row.cancel_on_disconnect,
+      merge_setting(logins_[binding.username], binding.cancel_on_disconnect,
                     {row.row_number, "cancel_on_disconnect"});
     }
   }
@@ -175,16 +176,23 @@ ApiResult<> ImportPlan::check_against_state(Call& call) {
     const auto add_control_error = [&](Cell cell, const char* command) {
       add_error(cell,
                 fmt::format("a file cannot set this control; clear the cell, and run `kestrel "
-                            "account {}` before the account gets a login",
+                            "{}` before the account gets a login",
                             command));
     };
     for (const AccountRow& row : rows_ | std::views::filter(has_control)) {
       const AccountLedger& ledger = ledgers[row.id];
       if (row.kill_column != nullptr && !ledger.is_killed) {
-        add_control_error({row.row_number, row.kill_column}, "kill");
+        add_control_error({row.row_number, row.kill_column}, "account kill");
       } else if (!row.restricted_symbols.empty() &&
                  row.restricted_symbols != format_restricted_symbols(ledger, data)) {
-        add_control_error({row.row_number, "restricted_symbols"}, "restrict");
+        add_control_error({row.row_number, "restricted_symbols"}, "account restrict");
+      } else if (row.is_firm_blocked) {
+        const auto& settings = data.get_risk_settings();
+        const Firm* const firm =
+            row.firm ? settings.find_firm(*row.firm) : &settings.get_firm(ledger.firm_id);
+        if (firm == nullptr || !firm->is_blocked()) {
+          add_control_error({row.row_number, "firm_state"}, "firm kill` or `suspend");
+        }
       }
     }
     std::map<std::string, FirmName> spellings;
@@ -254,7 +262,7 @@ void ImportPlan::add_logins(const Call& call) {
   }
   std::multimap<std::size_t, std::pair<const AccountRow*, Username>> bindings;  // By index.
   for (const AccountRow& row : rows_) {
-    for (const auto& [username, index] : row.logins) {
+    for (const auto& [username, index, cancel_on_disconnect] : row.logins) {
       bindings.emplace(index ? *index : kMaxAccountsPerLogin, std::pair{&row, username});
     }
   }

@@ -25,6 +25,8 @@ void set_account_ranges(Json& record, std::span<const AdminRequest> batch) {
   for (const AdminRequest& request : batch) {
     if (request.event.account_id != kNoAccount) {
       account_ids.push_back(to_underlying(request.event.account_id));
+    } else if (request.event.type == EventType::kEngineSetChanged) {
+      account_ids.push_back(to_underlying(request.event.get_body<EngineSetChange>().account_id));
     }
   }
   if (account_ids.empty() || !record["account_id"].is_null()) {

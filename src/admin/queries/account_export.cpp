@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/api/handlers.h"
+#include "admin/event_json.h"
 #include "admin/queries/account_usage.h"
 #include "config/engine_set.h"
 #include "core/decimal.h"
@@ -18,11 +19,11 @@ namespace {
 constexpr const char* kHeader =
     "account_id,balance,max_order_notional,max_order_quantity,max_open_orders,"
     "max_messages_per_second,self_trade_prevention,firm,firm_limit,mode,logins,"
-    "cancel_on_disconnect,killed,restricted_symbols,engines\n";
+    "cancel_on_disconnect,killed,restricted_symbols,engines,firm_state\n";
 
 struct LoginCells {
   std::vector<std::string> entries;
-  std::optional<bool> cancel_on_disconnect;  // Unset if the account's logins differ in it.
+  std::vector<bool> cancel_on_disconnect;  // For each entry, or one for all.
 };
 
 /// Keeps a spreadsheet from taking `text` for a formula.
@@ -36,8 +37,10 @@ boost::unordered_flat_map<AccountId, LoginCells> collect_logins(const ReferenceD
     const bool cancels = login.credential.cancel_on_disconnect;
     for (std::size_t index = 0; index < login.account_ids.size(); ++index) {
       LoginCells& cells = result[login.account_ids[index]];
-      const bool is_common = cells.entries.empty() || cells.cancel_on_disconnect == cancels;
-      cells.cancel_on_disconnect = is_common ? std::optional{cancels} : std::nullopt;
+      if (cells.cancel_on_disconnect != std::vector{cancels}) {
+        cells.cancel_on_disconnect.resize(cells.entries.size(), !cancels);
+        cells.cancel_on_disconnect.push_back(cancels);
+      }
       cells.entries.push_back(login.account_ids.size() == 1
                                   ? std::string{trim_text(username)}
                                   : fmt::format("{}:{}", trim_text(username), index));
@@ -52,16 +55,16 @@ void append_row(const AccountLedger& ledger, const LoginCells& logins, const Ref
   const Firm& firm = data.get_risk_settings().get_firm(ledger.firm_id);
   const std::string symbols = format_restricted_symbols(ledger, data);
   fmt::format_to(
-      std::back_inserter(text), "{},{},{},{},{},{},{},{},{},{},{},{},{},{},{}\n", ledger.account_id,
-      format_money(ledger.balance), format_money(limits.max_order_notional),
+      std::back_inserter(text), "{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{}\n",
+      ledger.account_id, format_money(ledger.balance), format_money(limits.max_order_notional),
       limits.max_order_quantity, limits.max_open_orders, limits.max_messages_per_second,
       kSelfTradeModes.at(to_underlying(limits.self_trade_prevention)),
       escape_formula(trim_text(firm.name)), format_money(firm.limit),
       get_mode_name(limits.exposure_mode), fmt::join(logins.entries, " "),
-      logins.cancel_on_disconnect ? fmt::to_string(*logins.cancel_on_disconnect) : "",
-      bool{ledger.is_killed},
+      fmt::join(logins.cancel_on_disconnect, " "), bool{ledger.is_killed},
       symbols.empty() ? "" : fmt::format("\"{}\"", boost::replace_all_copy(symbols, "\"", "\"\"")),
-      format_engine_set(data.get_risk_settings().get_engine_set(ledger.account_id).next_engines));
+      format_engine_set(data.get_risk_settings().get_engine_set(ledger.account_id).next_engines),
+      describe_firm(firm)["state"].get<std::string>());
 }
 
 }  // namespace
