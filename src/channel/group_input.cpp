@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "channel/path_selector.h"
+#include "wire/admin_messages.h"
+#include "wire/event_definitions.h"
 
 namespace kestrel {
 namespace {
@@ -28,6 +30,19 @@ bool is_newer(const Confirmation& next, const Confirmation& previous) {
   return next.session > previous.session ||
          (next.session == previous.session && next.received_count > previous.received_count) ||
          next.own_position.index > previous.own_position.index;
+}
+
+/// A halt or a limit starts with a reading of the action clock.
+bool has_control(Bytes admin_messages) {
+  while (!admin_messages.empty()) {
+    const Bytes message = consume_message(admin_messages);
+    if (get_message_type(message) == MessageType::kActionTimeRequest ||
+        (get_message_type(message) == MessageType::kOrderedAdminRequest &&
+         is_kill(load_value<OrderedAdminRequest>(message).request.event))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -71,7 +86,7 @@ void GroupInput::on_probe(const Segment& segment, ClockReading now) {
   if (probe.opening_nonce != 0 && probe.confirmation.session == peer.session && is_verified_ &&
       !is_replicated(peer.channel.peer.role)) {
     peer.is_session_ending =
-        propose_command(CommandType::kOpen, peer, to_bytes(probe.opening_nonce), now);
+        propose_command(CommandType::kOpen, peer.channel.peer, to_bytes(probe.opening_nonce), now);
     host_.closed_count.add(peer.is_session_ending && peer.channel.state.is_open() ? 1 : 0);
   }
   peer.receiver.answer_probe(segment.path, probe, make_ack(peer, now.monotonic));
@@ -103,9 +118,20 @@ void GroupInput::restart_session(Peer& peer, MonotonicTime now) {
   announce_state(peer, now);
 }
 
+/// Nothing on the way from an admin node to an engine is bulk.
+replication::ProposalKind GroupInput::classify_messages(const Peer& peer, Bytes messages) const {
+  const Role role = peer.channel.peer.role;
+  if (role == (host_.node.node_id.role == Role::kEngine ? Role::kGateway : Role::kEngine)) {
+    return ProposalKind::kBulk;
+  }
+  return role == Role::kAdmin && has_control(messages) ? ProposalKind::kUrgent
+                                                       : ProposalKind::kControl;
+}
+
 bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now) {
   const Bytes messages = batch.get_new_messages();
-  if (!is_admissible(peer) || !propose_command(CommandType::kMessages, peer, messages, now))
+  if (!is_admissible(peer) || !propose_command(CommandType::kMessages, peer.channel.peer, messages,
+                                               now, classify_messages(peer, messages)))
       [[unlikely]] {
     if (!std::exchange(peer.is_waiting, true)) {
       waiting_peers_.push_back(&peer);
@@ -128,7 +154,8 @@ bool GroupInput::propose_confirmation(Peer& peer, const Confirmation& confirmati
   if (peer.confirmation && !is_newer(confirmation, *peer.confirmation)) {
     return true;
   }
-  if (!propose_command(CommandType::kConfirmation, peer, to_bytes(confirmation), now)) {
+  if (!propose_command(CommandType::kConfirmation, peer.channel.peer, to_bytes(confirmation),
+                       now)) {
     return false;
   }
   peer.confirmation = confirmation;
@@ -212,8 +239,7 @@ void GroupInput::propose_timer(ClockReading now) {
   }
   if (now.monotonic < next_timer_time_) {
     deadline_ = std::min(deadline_, next_timer_time_);
-  } else if (host_.replica.propose(make_command_tag(CommandType::kTimer, make_sequencer_node()), {},
-                                   now)) {
+  } else if (propose_command(CommandType::kTimer, make_sequencer_node(), {}, now)) {
     timer_count_ = host_.channels.get_timer_count() + 1;
     timer_start_time_ = now.monotonic;
   }
@@ -289,11 +315,11 @@ void GroupInput::check_client(Peer& peer, Duration elapsed, ClockReading now) {
       std::max(kPeerSilenceTimeout, kMinSilentHeartbeatCount * config_.heartbeat_interval);
   if (std::max({peer.silent_duration, peer.stalled_duration, peer.input.stalled_duration}) >
       config_.timeout) {
-    peer.is_session_ending = propose_command(CommandType::kClose, peer, {}, now);
+    peer.is_session_ending = propose_command(CommandType::kClose, peer.channel.peer, {}, now);
     host_.closed_count.add(peer.is_session_ending ? 1 : 0);
   } else if (peer.silent_duration >= silence_timeout && !peer.is_silence_logged &&
              peer.channel.peer.role == Role::kGateway) {
-    peer.is_silence_logged = propose_command(CommandType::kPeerSilent, peer, {}, now);
+    peer.is_silence_logged = propose_command(CommandType::kPeerSilent, peer.channel.peer, {}, now);
   }
 }
 
@@ -309,8 +335,7 @@ void GroupInput::verify_history(ClockReading now) {
                    (checked_count > 0 && unverified_duration_ >= kVerificationTimeout);
   }
   is_verification_logged_ =
-      is_verified_ &&
-      host_.replica.propose(make_command_tag(CommandType::kVerified, {}), to_bytes(view_), now);
+      is_verified_ && propose_command(CommandType::kVerified, {}, to_bytes(view_), now);
 }
 
 void GroupInput::send_due_ack(Peer& peer, MonotonicTime now) {
@@ -337,9 +362,11 @@ bool GroupInput::is_confirmation_late(MonotonicTime now) const {
 
 Ack GroupInput::make_ack(const Peer& peer, MonotonicTime now) const {
   // One late tick may follow a pause of this process.
-  const bool is_stalled = (stalled_duration_ >= kChannelStallTimeout &&
-                           host_.replica.get_applied_index() == applied_index_) ||
-                          (unconfirmed_tick_count_ > 1 && is_confirmation_late(now));
+  const bool is_stalled =
+      (stalled_duration_ >= kChannelStallTimeout &&
+       host_.replica.get_applied_index() == applied_index_) ||
+      (unconfirmed_tick_count_ > 1 && is_confirmation_late(now)) ||
+      host_.replica.get_refusal_time(classify_messages(peer, {})) >= kChannelStallTimeout;
   return {.is_stalled = is_stalled,
           .view = view_,
           .log_time = host_.replica.get_log_time({.monotonic = now}),

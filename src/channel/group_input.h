@@ -37,6 +37,8 @@ class GroupInput {
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
 
  private:
+  using ProposalKind = replication::ProposalKind;
+
   /// What a client's probes of this session say about the messages that it sends.
   struct InputProgress {
     std::uint64_t sent_count = 0;
@@ -83,9 +85,11 @@ class GroupInput {
 
   Peer& get_peer(NodeId node_id) { return peers_.get_value(node_id, host_, node_id); }
   void restart_session(Peer& peer, MonotonicTime now);
-  bool propose_command(CommandType type, const Peer& peer, Bytes body, ClockReading now) {
-    return host_.replica.propose(make_command_tag(type, peer.channel.peer), body, now);
+  bool propose_command(CommandType type, NodeId peer, Bytes body, ClockReading now,
+                       ProposalKind kind = ProposalKind::kControl) {
+    return host_.replica.propose(make_command_tag(type, peer), {}, body, now, kind);
   }
+  [[nodiscard]] ProposalKind classify_messages(const Peer& peer, Bytes messages) const;
   bool propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now);
   bool propose_confirmation(Peer& peer, const Confirmation& confirmation, ClockReading now);
   [[nodiscard]] bool is_admissible(const Peer& peer) const;

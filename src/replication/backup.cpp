@@ -26,6 +26,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   }
   history_id_ = heartbeat.history_id;
   is_leader_unanswered_ = heartbeat.is_unanswered;
+  is_leader_blocked_ = heartbeat.is_blocked;
   is_stall_report_accepted_ = heartbeat.accepts_stall_reports;
   on_leader_time(heartbeat.send_time);
   if (heartbeat.echoed_nonce == group_.node.nonce) {

@@ -33,6 +33,8 @@ class Backup {
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
   /// Returns Heartbeat::is_unanswered of the last heartbeat.
   [[nodiscard]] bool is_leader_unanswered() const { return is_leader_unanswered_; }
+  /// Likewise, for Heartbeat::is_blocked.
+  [[nodiscard]] bool is_leader_blocked() const { return is_leader_blocked_; }
   /// Returns whether the state machine has ever reached the leader's commit index in this view.
   [[nodiscard]] bool check_caught_up();
   /// Returns whether the state machine needs over kLagTimeoutCount leader timeouts for what the
@@ -93,6 +95,7 @@ class Backup {
   bool is_lagging_ = false;
   bool has_caught_up_ = false;
   bool is_leader_unanswered_ = false;
+  bool is_leader_blocked_ = false;
   bool is_stall_report_accepted_ = false;
   std::size_t reported_period_count_ = 0;  // Of the StallMeter.
   ReorderBuffer batches_;

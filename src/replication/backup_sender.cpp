@@ -110,9 +110,8 @@ bool BackupSender::check_history(HistoryPosition matched) {
   return false;
 }
 
-void BackupSender::poll(bool is_urgent, bool requests_ping, bool is_unanswered) {
-  requests_ping_ = requests_ping;
-  is_unanswered_ = is_unanswered;
+void BackupSender::poll(bool is_urgent, LeaderFlags flags) {
+  flags_ = flags;
   select_stream();
   add_catch_up_credit(is_urgent);
   send_heartbeat_if_due();
@@ -360,8 +359,9 @@ void BackupSender::on_unusable_entry(std::uint64_t index, Error error) {
 }
 
 void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {
-  last_heartbeat_ = {.requests_ping = requests_ping_,
-                     .is_unanswered = is_unanswered_,
+  last_heartbeat_ = {.requests_ping = flags_.requests_ping,
+                     .is_unanswered = flags_.is_unanswered,
+                     .is_blocked = flags_.is_blocked,
                      .view = view_start_.view,
                      .history_id = view_start_.history_id,
                      .send_time = group_.get_log_time(),

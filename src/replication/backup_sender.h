@@ -12,6 +12,13 @@ namespace kestrel::replication {
 /// checkpoint while the backup needs trimmed entries. A "number" is an index or chunk number.
 class BackupSender {
  public:
+  /// As in Heartbeat.
+  struct LeaderFlags {
+    bool requests_ping = false;
+    bool is_unanswered = false;
+    bool is_blocked = false;
+  };
+
   BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier, LogPosition view_start,
                std::uint8_t peer_index);
 
@@ -33,8 +40,7 @@ class BackupSender {
   }
   /// Runs the timers. A backup that lags is sent data at a limited rate, which protects the latency
   /// of commits, so the limit is higher if `is_urgent`: they may be waiting for this backup.
-  /// The other parameters are for the Heartbeat's flags.
-  void poll(bool is_urgent, bool requests_ping, bool is_unanswered);
+  void poll(bool is_urgent, LeaderFlags flags);
 
   /// Returns when poll is next needed, in active time.
   [[nodiscard]] Duration get_deadline() const;
@@ -98,8 +104,7 @@ class BackupSender {
   Heartbeat last_heartbeat_;
 
   std::shared_ptr<const CheckpointImage> checkpoint_;  // Set during a transfer.
-  bool requests_ping_ = false;
-  bool is_unanswered_ = false;
+  LeaderFlags flags_;
   bool is_rebuilding_ = false;  // From a transfer's first ack until the backup has caught up.
   std::uint64_t rebuild_start_offset_ = 0;
   std::uint64_t sent_number_;

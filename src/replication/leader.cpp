@@ -42,14 +42,19 @@ Leader::Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::u
                BackupSender{group, log, applier, writer_.get_view_start(), group.peer_indexes[1]}} {
 }
 
-bool Leader::propose(CommandTag tag, Bytes header, Bytes body) {
+bool Leader::propose(CommandTag tag, Bytes header, Bytes body, ProposalKind kind) {
   if (is_handing_over()) [[unlikely]] {
     return false;
   }
-  if (applier_.get_unapplied_bytes() >= max_unapplied_bytes_ ||
+  const bool must_wait_for_disks = is_backlogged_ && kind == ProposalKind::kBulk;
+  if (must_wait_for_disks || applier_.get_unapplied_bytes() >= max_unapplied_bytes_ ||
       !writer_.append_command(tag, header, body)) [[unlikely]] {
     group_.metrics.refused_proposals.add();
+    group_.metrics.append_stalls.add(must_wait_for_disks ? 1 : 0);
     return false;
+  }
+  if (kind == ProposalKind::kUrgent) [[unlikely]] {
+    blockage_.add_urgent_entry(log_.get_last_index(), group_.now.monotonic.time_since_epoch());
   }
   return true;
 }
@@ -91,11 +96,8 @@ void Leader::offer_handover(std::uint8_t peer_index, const Ack& ack) {
   }
 }
 
-bool Leader::can_backups_sync_a_view() const {
-  return std::ranges::all_of(senders_, [this](const BackupSender& sender) {
-    return sender.get_last_ack().sync_duration <
-           kMaxSyncTimeoutFactor * group_.config.leader_timeout;
-  });
+bool Leader::can_sync_a_view(const BackupSender& sender) const {
+  return sender.get_last_ack().sync_duration < kMaxSyncTimeoutFactor * group_.config.leader_timeout;
 }
 
 /// Both backups must work, or the next leader's commits would still wait for this replica.
@@ -131,13 +133,15 @@ void Leader::check_own_speed() {
       std::min(first.backup_link.round_trip, second.backup_link.round_trip) > 0ns;
   const LinkSample link{std::max(first.backup_link.round_trip, second.backup_link.round_trip),
                         std::max(first.backup_link.train_time, second.backup_link.train_time)};
-  slowness_.poll(now, {.last_index = log_.get_last_index(),
-                       .delivered_index = std::max(first.matched.index, second.matched.index),
-                       .synced_index = log_.get_synced_index(),
-                       .backups_synced_index = std::min(first.synced_index, second.synced_index),
-                       .can_backups_sync_a_view = can_backups_sync_a_view(),
-                       .appended_bytes = log_.get_tail().offset,
-                       .backup_link = is_measured ? link : LinkSample{}});
+  slowness_.poll(
+      now, {.last_index = log_.get_last_index(),
+            .delivered_index = std::max(first.matched.index, second.matched.index),
+            .synced_index = log_.get_synced_index(),
+            .backups_synced_index = std::min(first.synced_index, second.synced_index),
+            .can_backups_sync_a_view = can_backups_sync_a_view(),
+            .is_any_backup_disk_fast = can_sync_a_view(senders_[0]) || can_sync_a_view(senders_[1]),
+            .appended_bytes = log_.get_tail().offset,
+            .backup_link = is_measured ? link : LinkSample{}});
   std::optional<std::uint8_t> faster_peer_index = find_faster_peer();
   if (!faster_peer_index) {
     unstarved_time_ = now;
@@ -192,7 +196,24 @@ bool Leader::are_acks_missing() const {
          (silence_time >= kMaxSilentHeartbeatCount * interval && get_confirmed_time() != LogTime{});
 }
 
-void Leader::poll() {
+/// Two replicas' rings stop growing only when this stops the orders, which leaves them their spare
+/// slots for controls.
+void Leader::check_backlog(bool is_application_backlogged) {
+  const bool has_own_backlog = log_.has_excessive_backlog(log_.get_synced_index());
+  is_backlogged_ = has_own_backlog || is_application_backlogged ||
+                   log_.has_excessive_backlog(log_.get_group_synced_index());
+  no_own_backlog_time_ = has_own_backlog ? no_own_backlog_time_ : group_.active_time;
+  no_backlog_time_ = is_backlogged_ ? no_backlog_time_ : group_.active_time;
+}
+
+void Leader::poll(Duration apply_stall_time, bool is_application_backlogged) {
+  check_backlog(is_application_backlogged);
+  blockage_.poll(
+      group_.now.monotonic.time_since_epoch(),
+      {.last_index = log_.get_last_index(),
+       .commit_index = log_.get_commit_index(),
+       .finished_index = applier_.get_cursor().index - (applier_.is_command_unfinished() ? 1 : 0),
+       .stall_time = std::max(writer_.get_stall_time(), apply_stall_time)});
   handover_.poll(group_.active_time, log_.get_last_index());
   check_own_speed();
   if (!can_backups_sync_a_view() || !are_backups_serving()) {
@@ -203,7 +224,9 @@ void Leader::poll() {
   const bool is_unanswered = are_acks_missing();
   for (std::size_t number = 0; number < senders_.size(); ++number) {
     senders_[number].poll(responding_backup_ == number || !is_committing,
-                          slowness_.is_link_suspect(group_.active_time), is_unanswered);
+                          {.requests_ping = slowness_.is_link_suspect(group_.active_time),
+                           .is_unanswered = is_unanswered,
+                           .is_blocked = is_blocked()});
   }
   if (!is_handing_over()) {
     writer_.poll(select_responder());
@@ -246,7 +269,8 @@ LogDemand Leader::get_demand() const {
 }
 
 bool Leader::is_disk_stalled(Duration apply_stall_time) const {
-  return std::min(std::max(writer_.get_stall_time(), apply_stall_time),
+  return std::min(std::max({writer_.get_stall_time(), apply_stall_time,
+                            group_.active_time - no_own_backlog_time_}),
                   group_.active_time - backups_unfit_time_) >= kDiskStallTimeout;
 }
 

@@ -15,9 +15,6 @@ constexpr Duration kWriteInterval = 5ms;
 constexpr Duration kSyncInterval = 50ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr std::size_t kMaxInitialIndexSize = 32'768;
-/// The ring grows for this long, so a stall of 10 s delays no append, and a disk that stays slower
-/// than the load causes back-pressure.
-constexpr Duration kMaxGrowthTime = 15s;
 /// A backlog is written at 1.5 times the rate of the appends, plus one byte per this time (8 MB/s).
 constexpr Duration kDrainTimePerByte = 125ns;
 /// Limits of the unsynced log, in segments. In fsync mode, commits wait for the disk anyway.
@@ -209,11 +206,11 @@ void LogStore::trim_prefix(std::uint64_t index) {
       DiskQueue::kBulk);
 }
 
-void LogStore::poll(std::uint64_t urgent_index, bool is_voter) {
+void LogStore::poll(std::uint64_t urgent_index, bool can_grow) {
   allocator_.check_file();
   // After a truncation, the write in progress may still read any slot.
   if (!needs_rewind_) {
-    allocator_.resize_ring(is_voter && !group_.is_fsync() && get_sync_duration() < kMaxGrowthTime);
+    allocator_.resize_ring(can_grow && !group_.is_fsync());
   }
   group_.metrics.unsynced_bytes.set(tail_.offset - synced_.offset);
   if (operation_) {

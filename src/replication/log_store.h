@@ -52,8 +52,8 @@ class LogStore {
   void trim_prefix(std::uint64_t index);
 
   /// Collects and starts writes. Entries through `urgent_index` are synced without delay.
-  /// `is_voter` says that commits may need this log, so that its ring grows instead of filling.
-  void poll(std::uint64_t urgent_index, bool is_voter = true);
+  /// If `can_grow`, the ring grows instead of filling, in replicated mode.
+  void poll(std::uint64_t urgent_index, bool can_grow = true);
   [[nodiscard]] Result<> sync_and_wait();
   /// See MarkerAllocator.
   void check_marker() { allocator_.check_file(); }
@@ -64,6 +64,10 @@ class LogStore {
   /// one backlog count as one.
   [[nodiscard]] Duration get_sync_duration() const {
     return std::max(sync_duration_, operation_ ? group_.active_time - write_start_time_ : 0ns);
+  }
+  /// Returns the most unsynced bytes that the grown ring can hold.
+  [[nodiscard]] std::uint64_t get_capacity() const {
+    return std::min(max_unsynced_bytes_, (Marker::kMaxSlotCount - 1) * marker_.get_extent_size());
   }
   [[nodiscard]] const LogCursor& get_tail() const { return tail_; }
   [[nodiscard]] const LogCursor& get_synced_cursor() const { return synced_; }

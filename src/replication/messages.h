@@ -94,7 +94,8 @@ struct Heartbeat {
   Flag requests_ping = false;  // The leader suspects its own link.
   Flag is_unanswered = false;  // Its acks are lost, so its messages do not prevent a timeout.
   Flag accepts_stall_reports = true;  // Release 0.3 sends false.
-  std::array<std::uint8_t, 4> padding{};
+  Flag is_blocked = false;            // See BlockageDetector. Release 0.4.0 sends false.
+  std::array<std::uint8_t, 3> padding{};
   std::uint64_t view = 0;
   HistoryId history_id{};
   LogTime send_time;

@@ -62,7 +62,8 @@ class Replica {
 
   /// Appends `header` followed by `body` as one command. Returns false if this replica is not the
   /// leader or its window is full. Never applies a command. Only the view's end can drop it.
-  [[nodiscard]] bool propose(CommandTag tag, Bytes header, Bytes body, ClockReading now);
+  [[nodiscard]] bool propose(CommandTag tag, Bytes header, Bytes body, ClockReading now,
+                             replication::ProposalKind kind = replication::ProposalKind::kBulk);
   [[nodiscard]] bool propose(CommandTag tag, Bytes body, ClockReading now) {
     return propose(tag, {}, body, now);
   }
@@ -84,6 +85,14 @@ class Replica {
   /// True for a serving backup that has a message which its leader sent less than `leader_timeout`
   /// ago, and does not lag. This process's own pauses count.
   [[nodiscard]] bool has_recent_leader_contact(ClockReading now) const;
+  /// Requires is_leader(). Returns for how long the disks have refused proposals of `kind`.
+  [[nodiscard]] Duration get_refusal_time(replication::ProposalKind kind) const {
+    return leader_->get_refusal_time(kind);
+  }
+  /// True while the group's leader cannot apply a control in time. See BlockageDetector.
+  [[nodiscard]] bool is_blocked() const {
+    return leader_ ? leader_->is_blocked() : backup_ && backup_->is_leader_blocked();
+  }
   /// True for the leader, and for a voting backup that has caught up with it in this view.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   /// True for the one replica that sends the group's output, as of the last applied entry.
@@ -128,6 +137,8 @@ class Replica {
   void stop_on_failure(Error error);
   /// Leaves the group while the state machine's own files refuse writes, like a failing log.
   void set_write_error(std::optional<Error> error) { application_error_ = std::move(error); }
+  /// While the state machine's own files are behind, a leader refuses only bulk proposals.
+  void set_application_backlogged(bool is_behind) { is_application_backlogged_ = is_behind; }
   /// Applies nothing while the state machine's own files are too far behind. A leader then soon
   /// refuses proposals, and resigns unless its backups have paused too.
   void set_apply_paused(bool is_paused) {
@@ -197,6 +208,7 @@ class Replica {
   bool needs_poll_ = false;
   bool has_deferred_work_ = false;
   bool has_new_proposals_ = false;
+  bool is_application_backlogged_ = false;
   bool is_serving_ = false;
   bool is_loaded_ = false;
   bool is_open_ = false;

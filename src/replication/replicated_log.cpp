@@ -55,7 +55,13 @@ void ReplicatedLog::poll() {
     store_.move_marker(std::exchange(foreign_marker_, nullptr));
   }
   tail_age_.observe_tail(get_last_position(), group_.now.monotonic);
-  store_.poll(get_urgent_sync_index(), state_.is_voter());
+  if (backlog_) {
+    backlog_->observe_tail(get_tail(), std::min(get_synced_index(), group_synced_index_),
+                           group_.active_time);
+  }
+  // Orders may be waiting for an excessive backlog, so it is written at full speed.
+  const bool is_behind = has_excessive_backlog(get_synced_index());
+  store_.poll(is_behind ? UINT64_MAX : get_urgent_sync_index(), state_.is_voter() && !is_behind);
 }
 
 Result<> ReplicatedLog::finish_recovery() {
@@ -64,6 +70,9 @@ Result<> ReplicatedLog::finish_recovery() {
     KESTREL_RETURN_IF_ERROR(state_.replace_file());
   }
   KESTREL_RETURN_IF_ERROR(store_.finish_recovery());
+  if (!group_.is_fsync()) {
+    backlog_.emplace(marker_.get_extent_size(), store_.get_capacity());
+  }
   if (state_.is_voter()) {
     KESTREL_RETURN_IF_ERROR(state_.replace_file());
   }

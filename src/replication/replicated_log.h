@@ -7,6 +7,7 @@
 
 #include "replication/checkpoint_image.h"
 #include "replication/durable_state.h"
+#include "replication/log_backlog.h"
 #include "replication/log_iterator.h"
 #include "replication/log_store.h"
 #include "replication/tail_age.h"
@@ -95,6 +96,12 @@ class ReplicatedLog {
     return group_.is_fsync() ? commit_index_ : group_synced_index_;
   }
 
+  /// Returns whether no further order may be acknowledged beside the entries after `synced_index`,
+  /// which is this replica's or the group's. In fsync mode, none of those is acknowledged.
+  [[nodiscard]] bool has_excessive_backlog(std::uint64_t synced_index) const {
+    return backlog_ && backlog_->is_excessive(synced_index, group_.get_log_time());
+  }
+
   /// These return false, and append nothing, while the disk is behind.
   [[nodiscard]] bool append_new_entry(CommandTag tag, Bytes header, Bytes body,
                                       Duration time_offset);
@@ -119,8 +126,9 @@ class ReplicatedLog {
   DurableState& state_;
   LogStore store_;
   TailAge tail_age_;
-  std::optional<Error> corruption_;  // Of the last scan.
-  MarkerPointer foreign_marker_;     // Stays unchanged until this replica is a voter.
+  std::optional<LogBacklog> backlog_;  // Only in replicated mode.
+  std::optional<Error> corruption_;    // Of the last scan.
+  MarkerPointer foreign_marker_;       // Stays unchanged until this replica is a voter.
   std::vector<LogPosition> view_starts_{LogPosition{}};
   std::uint64_t base_index_ = 0;
   std::uint64_t commit_index_ = 0;

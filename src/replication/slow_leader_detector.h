@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "replication/index_follower.h"
 #include "replication/messages.h"
 
 namespace kestrel::replication {
@@ -17,6 +18,7 @@ class SlowLeaderDetector {
     std::uint64_t synced_index = 0;
     std::uint64_t backups_synced_index = 0;  // Of the slower backup.
     bool can_backups_sync_a_view = true;     // Before a candidate gives up.
+    bool is_any_backup_disk_fast = true;     // By the same measure.
     std::uint64_t appended_bytes = 0;
     LinkSample backup_link;
   };
@@ -37,6 +39,8 @@ class SlowLeaderDetector {
           std::max(grace_end_time_, now + std::min(now - backup_sync_time_, kMaxGraceTime));
     }
     disk_.on_time = now <= grace_end_time_ ? now : disk_.on_time;
+    // A backup whose ring is full appends nothing, however fast the link is.
+    link_.on_time = progress.is_any_backup_disk_fast ? link_.on_time : now;
     if (link_.on_time == now) {
       on_time_bytes_ = progress.appended_bytes;
     }
@@ -70,23 +74,8 @@ class SlowLeaderDetector {
   static constexpr Duration kSlowTime = 1s;
   static constexpr Duration kMaxGraceTime = 30s;
 
-  /// Measures, one sample at a time, how long one index takes to reach another.
-  struct Follower {
-    void poll(Duration now, std::uint64_t leading_index, std::uint64_t index, Duration tolerance) {
-      if (index >= sample_index) {
-        on_time = now - sample_time <= tolerance || index >= leading_index ? now : on_time;
-        sample_index = leading_index;
-        sample_time = now;
-      }
-    }
-
-    Duration on_time;  // When it last caught up, or a sample ended within the tolerance.
-    Duration sample_time = on_time;
-    std::uint64_t sample_index = 0;
-  };
-
-  Follower link_;
-  Follower disk_;
+  IndexFollower link_;
+  IndexFollower disk_;
   Duration backup_sync_time_;  // When the backups could last sync a view.
   Duration grace_end_time_{};
   std::uint64_t on_time_bytes_ = 0;

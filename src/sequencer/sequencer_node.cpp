@@ -1,6 +1,7 @@
 #include "sequencer/sequencer_node.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "core/checkpoint_section.h"
 
@@ -53,6 +54,11 @@ void SequencerNode::on_flush(ClockReading now) {
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
   const LogProgress progress{replica.get_applied_index() - (has_unfinished_command() ? 1 : 0),
                              replica.get_leader_progress(now)};
+  if (replica.is_blocked() != stream_server_->is_trading_blocked()) [[unlikely]] {
+    stream_server_->set_trading_blocked(replica.is_blocked());
+    spdlog::warn(replica.is_blocked() ? "stopping trading, because a control cannot apply in time"
+                                      : "resuming trading");
+  }
   stream_server_->on_poll(now.monotonic,
                           replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role,
                           progress);

@@ -133,7 +133,9 @@ struct StatusReply {
   Flag is_leader = false;
   Flag is_current_backup = false;
   Flag is_solicitation = false;  // A new leader asks for a StatusRequest. No other field is set.
-  std::array<std::uint8_t, 4> padding{};
+  /// The gateway's confirmation ends at once. That of release 0.4.0 expires instead.
+  Flag is_trading_blocked = false;
+  std::array<std::uint8_t, 3> padding{};
 };
 
 /// MessageKind::kBarrierRequest, to any replica. A backup forwards the request and its reply.

@@ -7,7 +7,8 @@ import pytest
 
 from kestrel_client import Accepted, Canceled, RejectReason
 from support.cluster import kill_nodes
-from support.session import open_session
+from support.risk_desk import RiskDesk
+from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.waiting import wait_until
 
 
@@ -29,15 +30,16 @@ def stall_disks(nodes):
         request_stall(1)
 
 
-def wait_for_reject(session, reason):
-    def is_rejected():
+def wait_for_outcome(session, reason):
+    """Send orders until one is rejected for `reason`, or is accepted if that is None."""
+    def has_outcome():
         session.send_order(2, time_in_force="3")
         report = session.receive_report()
         if isinstance(report, Accepted):
             session.expect_report(Canceled)
         return getattr(report, "reason", None) == reason
 
-    wait_until(is_rejected, reason.name)
+    wait_until(has_outcome, f"the reject reason {reason!r}")
 
 
 def test_controls_take_effect_while_their_confirmations_wait_for_a_sync(cluster, desk):
@@ -47,13 +49,38 @@ def test_controls_take_effect_while_their_confirmations_wait_for_a_sync(cluster,
         commands = [desk.start_command("account kill 1")]
         killed_session.expect_report(Canceled)
         commands.append(desk.start_command("account set-limits 2 --max-order-quantity 1"))
-        wait_for_reject(limited_session, RejectReason.ORDER_QUANTITY_LIMIT)
+        wait_for_outcome(limited_session, RejectReason.ORDER_QUANTITY_LIMIT)
         commands.append(desk.start_command("market halt"))
-        wait_for_reject(session, RejectReason.HALTED)
+        wait_for_outcome(session, RejectReason.HALTED)
         assert [command.poll() for command in commands] == [None] * 3
     for command in commands:
         command.communicate()
         assert command.returncode == 0
+
+
+def test_kill_passes_the_trades_for_which_the_sequencer_has_no_room(start_exchange):
+    cluster = start_exchange(f"replication.segment_bytes={1 << 17}")
+    victim, trader = open_session(cluster), open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    victim.enter_order(1, price=PRICE - 10_000)
+    sequencers = cluster.get_nodes("sequencer")
+    with stall_disks(sequencers):
+        while not cluster.find_leader("sequencer").fetch_metric("replication_append_stalls_total"):
+            trader.fill_sequencer_log(4000)
+        command = RiskDesk(cluster).start_command("account kill 1")
+        victim.expect_report(Canceled)
+    command.communicate()
+    assert command.returncode == 0
+
+
+def test_trading_stops_while_the_sequencer_cannot_commit_a_kill(start_exchange):
+    cluster = start_exchange("replication.durability=fsync", "gateway.gap_timeout=200ms")
+    session = open_session(cluster, 2)
+    with stall_disks(cluster.get_nodes("sequencer")):
+        command = RiskDesk(cluster).start_command("account kill 1")
+        wait_for_outcome(session, RejectReason.STREAM_GAP)
+    command.communicate()
+    assert command.returncode == 0
+    wait_for_outcome(session, None)
 
 
 def test_controls_need_no_audit_disk_and_their_records_outlive_the_admin_nodes(cluster, desk):

@@ -8,7 +8,7 @@ target_link_libraries(kestrel_simulation PUBLIC kestrel_accounts kestrel_client 
 add_executable(kestrel_simulator main.cpp)
 target_link_libraries(kestrel_simulator PRIVATE kestrel_simulation CLI11::CLI11)
 
-add_executable(simulation_test failover_storm_test.cpp simulation_test.cpp)
+add_executable(simulation_test failover_storm_test.cpp simulation_test.cpp slow_disk_test.cpp)
 target_link_libraries(simulation_test PRIVATE kestrel_simulation GTest::gmock_main)
 add_test(NAME simulation_test COMMAND simulation_test --gtest_brief=1)
 

@@ -137,9 +137,16 @@ void Host::run_step() {
 }
 
 void Host::schedule_disk_completion() {
-  while (is_disk_stalled_ && disk_.complete_next_operation(DiskQueue::kMemory)) {
+  const bool is_slow = slow_disk_interval_ > Duration{};
+  const Duration time = environment_.scheduler.get_time();
+  if (is_slow && !is_disk_stalled_ && time >= slow_disk_time_ + slow_disk_interval_) {
+    slow_disk_time_ = time;
+    disk_.complete_all_operations();
   }
-  if (is_disk_busy_ || is_disk_stalled_ || disk_.get_pending_count() == 0) {
+  const bool is_waiting = is_disk_stalled_ || is_slow;
+  while (is_waiting && disk_.complete_next_operation(DiskQueue::kMemory)) {
+  }
+  if (is_disk_busy_ || is_waiting || disk_.get_pending_count() == 0) {
     return;
   }
   is_disk_busy_ = true;

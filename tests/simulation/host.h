@@ -34,6 +34,8 @@ class Host final : private Transport {
   [[nodiscard]] const VersionState& get_versions() const { return *context_->versions; }
 
   void set_disk_stalled(bool is_stalled) { is_disk_stalled_ = is_stalled; }
+  /// Unless 0, the disk ends its pending operations only once in each `interval`.
+  void set_slow_disk_interval(Duration interval) { slow_disk_interval_ = interval; }
   /// `monotonic_step` is not negative.
   void step_clocks(Duration monotonic_step, Duration wall_step);
 
@@ -78,6 +80,8 @@ class Host final : private Transport {
   std::deque<PacketPointer> socket_buffer_;
   bool is_disk_stalled_ = false;
   bool is_disk_busy_ = false;
+  Duration slow_disk_interval_{};
+  Duration slow_disk_time_{};  // When a slow disk last ended its operations.
   std::unique_ptr<Metrics> metrics_;
   std::optional<NodeContext> context_;
   std::unique_ptr<Node> node_;

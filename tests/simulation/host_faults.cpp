@@ -93,6 +93,19 @@ class HostFaults {
     return combine_repairs(std::move(repairs));
   }
 
+  Repair slow_group_disks(Host& host) {
+    const std::vector<Host*> group = cluster_.list_group(host);
+    const Duration interval = random_.draw_log_duration(20ms, 1s);
+    for (Host* member : group) {
+      member->set_slow_disk_interval(interval);
+    }
+    return [group] {
+      for (Host* member : group) {
+        member->set_slow_disk_interval({});
+      }
+    };
+  }
+
   Repair fill_disk(Host& host) { return fail_disk(host, &MemoryDisk::set_full); }
 
   Repair fail_syncs(Host& host) {
@@ -365,6 +378,7 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("clock_step", &HostFaults::step_clocks),
           make_fault("disk_stall", &HostFaults::stall_disk),
           make_fault("group_disk_stall", &HostFaults::stall_group_disks),
+          make_fault("slow_group_disks", &HostFaults::slow_group_disks),
           make_fault("disk_full", &HostFaults::fill_disk),
           make_fault("sync_failure", &HostFaults::fail_syncs),
           make_fault("power_loss", &HostFaults::cut_host_power),

@@ -230,6 +230,11 @@ void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now
   if (reply->request_time < now - config_.silence_timeout) {
     return;  // A leader that is this slow must not keep a backup from standing in.
   }
+  if (reply->is_trading_blocked) {
+    confirmation_deadline_ = std::min(confirmation_deadline_, now);
+    pending_end_.reset();
+    return;
+  }
   if (reply->is_leader) {
     leader_contact_time_ = now;
     relay_source_.reset();

@@ -138,14 +138,17 @@ void StreamServer::on_status_request(const Datagram& datagram, MonotonicTime now
     store_.set_trim_limit(std::min(subscribers_.get_released_sequence(), day_start));
   }
   // After a pause of this process, its role may have ended.
-  const bool is_role_recent = now - poll_time_ <= max_poll_interval_;
+  const StreamRole role = now - poll_time_ <= max_poll_interval_ ? role_ : StreamRole::kNone;
+  const bool is_blocked =
+      is_trading_blocked_ && source.role == Role::kGateway && role != StreamRole::kNone;
   const StatusReply reply{
       .request_time = request->request_time,
       .last_sequence = get_last_sequence(),
       .position = state_.get_position(std::min(request->applied_sequence, get_last_sequence())),
       .check = state_.check_position(request->position),
-      .is_leader = is_role_recent && role_ == StreamRole::kLeader,
-      .is_current_backup = is_role_recent && role_ == StreamRole::kCurrentBackup};
+      .is_leader = !is_blocked && role == StreamRole::kLeader,
+      .is_current_backup = !is_blocked && role == StreamRole::kCurrentBackup,
+      .is_trading_blocked = is_blocked};
   transport_.send(source, MessageKind::kStatusReply, to_bytes(reply), {});
 }
 

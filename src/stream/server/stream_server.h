@@ -33,6 +33,9 @@ class StreamServer {
   /// Takes every datagram other than kReplication and kChannel.
   void on_datagram(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now, StreamRole role, const LogProgress& progress = {});
+  /// While set, no gateway gets a confirmation of the stream's end, so all refuse orders.
+  void set_trading_blocked(bool is_blocked) { is_trading_blocked_ = is_blocked; }
+  [[nodiscard]] bool is_trading_blocked() const { return is_trading_blocked_; }
   [[nodiscard]] bool has_new_barrier_requests() const { return barrier_server_.has_new_requests(); }
   /// Writes and syncs the journal before a clean stop.
   void on_stop() { store_.on_stop(); }
@@ -86,6 +89,7 @@ class StreamServer {
   ReplayServer replay_server_;
   BarrierServer barrier_server_;
   StreamRole role_ = StreamRole::kNone;
+  bool is_trading_blocked_ = false;
   MonotonicTime poll_time_;
   Metric& malformed_count_;
 };

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "test_network.h"
+#include "wire/admin_messages.h"
 
 namespace kestrel {
 namespace {
@@ -88,6 +89,73 @@ TEST_F(SlowDiskTest, FullRingDoesNotCloseAClientThatConfirmsItsOutput) {
   network_.filter = {};
   network_.run_for(1s);
   EXPECT_EQ(client.reset_count, 0);
+}
+
+/// A gateway that alone lacked the engine would close its sessions.
+TEST_F(SlowDiskTest, EngineWithABacklogIsUnavailableToIdleGatewaysAndTakesControls) {
+  network_.config.replication.segment_bytes = 64 << 10;
+  start_groups();
+  TestClient& busy = connect_client(kGateway, kEngine);
+  const TestClient& idle = connect_client(make_gateway_node(GatewayId{4}), kEngine);
+  TestClient& admin = connect_client(kAdmin, kSequencer);
+  set_disks_stalled(kEngine, true);
+  for (int count = 0; count < 200'000; ++count) {
+    busy.channel->send_message(AcquireRequest{});
+  }
+  for (int count = 0; count < 2000; ++count) {
+    network_.run_for(1ms);
+    for (auto& [node_id, disk] : network_.disks) {
+      disk.complete_next_operation(DiskQueue::kMemory);
+    }
+  }
+  EXPECT_FALSE(busy.channel->is_answering());
+  EXPECT_FALSE(idle.channel->is_answering());
+  admin.channel->send_message(AcquireRequest{.account_id = AccountId{1}});
+  network_.run_for(20ms);
+  EXPECT_FALSE(network_.get_leader(kEngine).service.group_messages.empty());
+  set_disks_stalled(kEngine, false);
+  EXPECT_TRUE(network_.run_until([&] { return busy.replies.size() == 200'000; }, 2s));
+  EXPECT_TRUE(network_.run_until([&] { return idle.channel->is_answering(); }, 200ms));
+}
+
+using LongCommandTest = SlowDiskTest;
+
+TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
+  start_groups();
+  TestClient& admin = connect_client(kAdmin, kSequencer);
+  const auto count_blocked_replicas = [&] {
+    return std::ranges::count_if(network_.replicas, [](const auto& entry) {
+      return entry.second->host->get_replica().is_blocked();
+    });
+  };
+  const auto set_long_commands = [&](bool is_long) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      network_.replicas.at(get_replica(kSequencer, index))->service.has_long_commands = is_long;
+    }
+  };
+  const auto check_control = [&](const auto& control) {
+    set_long_commands(true);
+    for (int count = 0; count < 2; ++count) {
+      admin.channel->send_message(
+          OrderedAdminRequest{.request = {.event = {.type = EventType::kDeposit}}});
+      network_.run_for(700ms);
+    }
+    EXPECT_EQ(count_blocked_replicas(), 0);
+    admin.channel->send_message(control);
+    network_.run_for(350ms);
+    EXPECT_EQ(count_blocked_replicas(), kReplicaCount);
+    set_long_commands(false);
+    network_.run_for(550ms);
+    EXPECT_EQ(count_blocked_replicas(), 0);
+  };
+  check_control(ActionTimeRequest{});
+  check_control(OrderedAdminRequest{.request = {.event = {.type = EventType::kAccountKilled}}});
+
+  set_long_commands(true);
+  admin.channel->send_message(OrderedAdminRequest{});
+  admin.channel->send_message(ActionTimeRequest{});
+  network_.run_for(350ms);
+  EXPECT_EQ(count_blocked_replicas(), kReplicaCount) << "the two share an entry";
 }
 
 }  // namespace

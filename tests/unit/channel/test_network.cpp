@@ -12,14 +12,18 @@ void CountingService::on_messages(NodeId peer, Bytes messages, EntryTime /*time*
     append_bytes(group_messages, messages);
     return;
   }
-  while (const auto request = consume_value<AcquireRequest>(messages)) {
-    ++request_count;
-    for (std::uint64_t index = 0; index <= to_underlying(request->expected_epoch); ++index) {
-      channels_.send_message(peer,
-                             AcquireReply{.epoch = Epoch{request_count}, .tag = request->tag});
+  while (!messages.empty()) {
+    const Bytes message = consume_message(messages);
+    if (get_message_type(message) != MessageType::kAcquireRequest) {
+      continue;
     }
-    if (request->account_id != AccountId{}) {
-      channels_.send_message(other_group_, CommandApplied{.sequence = Sequence{request->tag}});
+    const auto request = load_value<AcquireRequest>(message);
+    ++request_count;
+    for (std::uint64_t index = 0; index <= to_underlying(request.expected_epoch); ++index) {
+      channels_.send_message(peer, AcquireReply{.epoch = Epoch{request_count}, .tag = request.tag});
+    }
+    if (request.account_id != AccountId{}) {
+      channels_.send_message(other_group_, CommandApplied{.sequence = Sequence{request.tag}});
     }
   }
 }

@@ -1,0 +1,18 @@
+# import_blocks_kill: An import delayed kills and limits while trading continued
+
+Status: fixed
+
+Found by: a model, in the measurements of [imports](../bulk-changes.md).
+
+Symptom: Behind an update of 199,000 rows, an account's orders were accepted for 1.4 to 1.9 s after its kill or new
+limit.
+
+Cause: The sequencer applies an import as one command.
+
+Fix: Once a kill or a reading of the action clock has waited for 0.3 s, the sequencer stops trading until half a second
+after it has applied. See [the journal](../controls-under-slow-disks.md).
+
+Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`.
+
+Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
+import's limit. An import beside which no control waits refuses nothing.
