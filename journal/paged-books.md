@@ -43,4 +43,15 @@ would limit a login to the minimum rate. The remaining delay was at the gateway 
 ## What still takes one step
 
 A mass cancel with a filter, a band or a halt that cancels, and any book during an auction's cross. So does the rest of a job when such a
-command, a change of the market, or a request behind a waiting fence arrives. Many books of under 1,024 orders are also one step together.
+command, a change of the market, or a request behind a waiting fence arrives. Many books of under 1,024 orders are also one step together, and so is
+each computation of an auction's price. All of these run in slices, so they cause no election, but the engine's other commands wait.
+
+These designs were considered for 0.4.1, and not built:
+
+| Design | Obstacle |
+|---|---|
+| A job for each filtered mass cancel of a large book | A job cannot use the summary, which is derived state, so each would walk the whole book. An account that quotes and cancels in one symbol would queue such walks without end |
+| A job only for the rest of a filtered mass cancel, after 1,024 cancels | The account's first one still walks the book, to build its summary, and the next one would finish the job |
+| A job for a band | The orders outside it are the best ones, so the first opposite order settles them all. Refusing that order instead closes the instrument for several times the stall |
+| A job for a canceling halt | It would work, but the halt and every later command would be confirmed only after its pages |
+| Jobs during a cross | Each match would have to settle both orders' jobs, and each paged cancel its cross, recursively |

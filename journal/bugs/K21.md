@@ -28,6 +28,7 @@ remain, and a gateway still scans a book in one step for a Mass Cancel that wait
 In `fleet`, no poll computed for over 7 ms, and the longer ones were of two replicas that had lost their shared CPU. In the run with 3% steal, engines
 spent up to 860 ms in the growth of a vector on the order path, probably the feed's buffer, which no longer doubles.
 
-Test: tests/unit/engine/book_jobs_test.cpp, and half of the simulator's seeds.
+Test: tests/unit/engine/book_jobs_test.cpp, and half of the simulator's seeds. The `KnownBug` tests there and in auction_test.cpp show a filtered mass
+cancel, a canceling halt, a band and a day's end during an auction, which are open.
 
 Cost: One branch for each request. While a job exists, each order of that engine first visits the makers that it can meet.

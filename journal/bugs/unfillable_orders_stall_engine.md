@@ -10,6 +10,7 @@ Cause: Each order visited the whole book and consumed nothing, while both admiss
 
 Fix: [Scan budgets](../scan-budgets.md). In the same case, the kill now returns after 0.1 s. Two other requests could repeat a scan:
 any order while a paged job exists, which the budget covers too, and a mass cancel during a cross, which no longer visits the account's whole book.
+A tester then found [a third](filtered_mass_cancels_stall_engine.md).
 
 Test: `ScanBudgetsTest`.
 

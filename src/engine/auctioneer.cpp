@@ -72,6 +72,11 @@ void Auctioneer::start_volatility_call(InstrumentId instrument_id, PriceRange ba
   status.cross = CrossType::kReopening;
   status.is_volatility_call = true;
   begin_call(status, statuses_.get_rules(instrument_id).volatility_call_ms * 1ms);
+  // ITCH's collar has the prices at which the instrument can reopen.
+  if (const InstrumentRules& rules = market_.get_rules(instrument_id);
+      rule_version_ >= RuleVersion::kRelease041) {
+    band = rules.get_band().round_inward(rules.tick_size);
+  }
   feed_.write_message(instrument_id,
                       itch::AuctionCollar{.symbol = feed_.get_symbol(instrument_id),
                                           .reference_price = to_underlying(anchor_price),
@@ -326,18 +331,21 @@ void Auctioneer::publish_imbalance(InstrumentId instrument_id) {
 void Auctioneer::write_imbalance(InstrumentId instrument_id, const CrossPlan& near_plan,
                                  const CrossPlan& far_plan) {
   const CrossType cross = statuses_.get_status(instrument_id).cross;
+  // ITCH states the paired and imbalance shares at this price.
+  const Price reference_price = near_plan.quantity > 0 && rule_version_ >= RuleVersion::kRelease041
+                                    ? near_plan.price
+                                    : statuses_.get_reference_price(instrument_id);
   feed_.write_message(
       instrument_id,
-      itch::Imbalance{
-          .paired_quantity = near_plan.quantity,
-          .imbalance_quantity = static_cast<std::uint64_t>(
-              near_plan.quantity > 0 ? std::abs(near_plan.imbalance) : 0),
-          .direction = get_imbalance_direction(near_plan),
-          .symbol = feed_.get_symbol(instrument_id),
-          .far_price = get_indicative_price(far_plan),
-          .near_price = get_indicative_price(near_plan),
-          .reference_price = to_underlying(statuses_.get_reference_price(instrument_id)),
-          .cross_type = ouch::get_cross_code(cross)});
+      itch::Imbalance{.paired_quantity = near_plan.quantity,
+                      .imbalance_quantity = static_cast<std::uint64_t>(
+                          near_plan.quantity > 0 ? std::abs(near_plan.imbalance) : 0),
+                      .direction = get_imbalance_direction(near_plan),
+                      .symbol = feed_.get_symbol(instrument_id),
+                      .far_price = get_indicative_price(far_plan),
+                      .near_price = get_indicative_price(near_plan),
+                      .reference_price = to_underlying(reference_price),
+                      .cross_type = ouch::get_cross_code(cross)});
 }
 
 void Auctioneer::start_cross(InstrumentId instrument_id) {

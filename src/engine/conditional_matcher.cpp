@@ -53,7 +53,7 @@ void ConditionalMatcher::match_minimum(const Taker& taker, PriceRange band,
                                                ? taker.self_trade_prevention
                                                : SelfTradePrevention::kOff;
     const bool is_skipped = prevention == SelfTradePrevention::kCancelOldest;
-    if (index == kNoOrder || !can_reach_maker(taker, maker) || !band.contains(maker.price) ||
+    if (index == kNoOrder || !can_reach_maker(taker, maker) || leaves_band(taker, maker, band) ||
         prevention == SelfTradePrevention::kCancelNewest ||
         (!is_skipped && maker.price > taker.reserve_price)) {
       scan_budgets_.add_scan(taker.order.account_index, maker_count);
@@ -75,11 +75,20 @@ bool ConditionalMatcher::can_reach_maker(const Taker& taker, const Order& maker)
   return orders_.make_key(maker).rank <= taker.key.get_opposite().rank;
 }
 
+bool ConditionalMatcher::leaves_band(const Taker& taker, const Order& maker,
+                                     PriceRange band) const {
+  const bool is_match_prevented = maker.price > taker.reserve_price ||
+                                  (maker.account_index == taker.order.account_index &&
+                                   taker.self_trade_prevention != SelfTradePrevention::kOff);
+  return !band.contains(maker.price) &&
+         (!is_match_prevented || rule_version_ < RuleVersion::kRelease041);
+}
+
 void ConditionalMatcher::sweep_book(const Taker& taker, PriceRange band) {
   steps_.run_step([this, taker, band] {
     const auto can_match = [&] {
       return matcher_.has_maker(taker) &&
-             band.contains(orders_.read_order(find_best_maker(taker)).price);
+             !leaves_band(taker, orders_.read_order(find_best_maker(taker)), band);
     };
     std::optional<CancelReason> cancel_reason;
     if (can_match()) {

@@ -21,6 +21,8 @@ class ConditionalMatcher {
         scan_budgets_{scan_budgets},
         steps_{steps} {}
 
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
+
   /// As Matcher::match_order. `minimum_quantity` is 0 for none.
   void match_order(Taker taker, Quantity minimum_quantity);
 
@@ -33,6 +35,8 @@ class ConditionalMatcher {
   /// Sweeps if that would execute `minimum_quantity`, and otherwise cancels the order.
   void match_minimum(const Taker& taker, PriceRange band, Quantity minimum_quantity);
   [[nodiscard]] bool can_reach_maker(const Taker& taker, const Order& maker) const;
+  /// Returns whether meeting `maker` would be a match outside the volatility band `band`.
+  [[nodiscard]] bool leaves_band(const Taker& taker, const Order& maker, PriceRange band) const;
   /// A match outside the volatility band `band` starts a call instead.
   void sweep_book(const Taker& taker, PriceRange band);
   void interrupt_sweep(const Taker& taker, PriceRange band);
@@ -44,6 +48,7 @@ class ConditionalMatcher {
   Matcher& matcher_;
   ScanBudgets& scan_budgets_;
   StepQueue& steps_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
 };
 
 }  // namespace kestrel

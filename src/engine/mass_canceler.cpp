@@ -40,11 +40,10 @@ void MassCanceler::cancel_settled_orders(AccountIndex account_index, Filter filt
       account_orders.count < kMinSummarizedOrderCount) {
     return cancel_from_order(account_orders.list.get_first(), filter, reason);
   }
+  drop_stale_summary(account_index);
   Summary& summary = summaries_[account_index];
   extend_summary(account_index, summary);
-  steps_.add_action([=, this, &summary] {
-    cancel_from_reference(account_index, summary.take_first_reference(filter), filter, reason);
-  });
+  cancel_candidates(account_index, summary, filter, reason);
 }
 
 void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected,
@@ -116,6 +115,7 @@ void MassCanceler::cancel_best_orders(InstrumentId instrument_id,
 void MassCanceler::on_side_changed(const Order& order) {
   if (const auto entry = summaries_.find(order.account_index); entry != summaries_.end()) {
     entry->second.add_order(order);
+    drop_stale_summary(order.account_index);
   }
 }
 
@@ -134,41 +134,65 @@ void MassCanceler::extend_summary(AccountIndex account_index, Summary& summary) 
   });
 }
 
-void MassCanceler::cancel_from_reference(AccountIndex account_index, std::uint64_t reference,
-                                         Filter filter, CancelReason reason) {
-  steps_.add_step([=, this, index = orders_.get_account_orders(account_index).list.get_last(),
-                   first_index = kNoOrder]() mutable {
-    if (index == kNoOrder || orders_.read_order(index).order_reference < reference) {
-      cancel_from_order(first_index, filter, reason);
+void MassCanceler::drop_stale_summary(AccountIndex account_index) {
+  const std::size_t order_count = orders_.get_account_orders(account_index).count;
+  if (const auto entry = summaries_.find(account_index);
+      entry != summaries_.end() &&
+      entry->second.candidate_count > 2 * order_count + kMinSummarizedOrderCount) {
+    summaries_.erase(entry);
+  }
+}
+
+void MassCanceler::cancel_candidates(AccountIndex account_index, Summary& summary, Filter filter,
+                                     CancelReason reason) {
+  steps_.add_step([=, this, &summary, heap = std::vector<Candidate>{}]() mutable {
+    if (const auto candidate = summary.take_candidate(filter)) {
+      heap.push_back(*candidate);
+      std::ranges::push_heap(heap, std::greater{}, &Candidate::reference);
+      return false;
+    }
+    if (heap.empty()) {
       return true;
     }
-    first_index = std::exchange(index, orders_.get_node(index).account_links.previous);
+    const OrderIndex index = orders_.get_ids().find_order(account_index, heap.front().order_id);
+    const Order& order = orders_.read_order(index);
+    if (index == kNoOrder || order.order_reference != heap.front().reference ||
+        !is_selected(order, filter) || try_cancel_order(index, reason)) {
+      std::ranges::pop_heap(heap, std::greater{}, &Candidate::reference);
+      heap.pop_back();
+    }
     return false;
   });
 }
 
-// Each cancel lowers the surplus of its cross, which can make the next order due. Settling that can
-// free any order of the list, but a free slot keeps its links until the next request.
+// Settling can free any order of the list, but a free slot keeps its links until the next request.
 void MassCanceler::cancel_from_order(OrderIndex first_index, Filter filter, CancelReason reason) {
   if (first_index == kNoOrder) {
     return;
   }
-  steps_.add_step([this, filter, reason, next_index = first_index]() mutable {
-    const Order& order = orders_.read_order(next_index);
-    const bool must_cancel = order.open_quantity > 0 && is_selected(order, filter);
-    if (must_cancel && crosses_.is_unsettled(next_index)) {
-      crosses_.settle_order(next_index);
-      return false;
-    }
-    const OrderIndex index =
-        std::exchange(next_index, orders_.get_node(next_index).account_links.next);
-    if (must_cancel) {
+  steps_.add_step([this, filter, reason, index = first_index]() mutable {
+    const OrderIndex next_index = orders_.get_node(index).account_links.next;
+    if (const Order& order = orders_.read_order(index);
+        order.open_quantity > 0 && is_selected(order, filter)) {
       orders_.prefetch_order(next_index);
       orders_.prefetch_removal(orders_.get_node(next_index));
-      cancel_order(index, reason);
+      if (!try_cancel_order(index, reason)) {
+        return false;
+      }
     }
-    return next_index == kNoOrder;
+    index = next_index;
+    return index == kNoOrder;
   });
+}
+
+// Each cancel lowers the surplus of its cross, which can make the next order due.
+bool MassCanceler::try_cancel_order(OrderIndex index, CancelReason reason) {
+  if (crosses_.is_unsettled(index)) {
+    crosses_.settle_order(index);
+    return false;
+  }
+  cancel_order(index, reason);
+  return true;
 }
 
 void MassCanceler::cancel_order(OrderIndex index, CancelReason reason) {
@@ -177,27 +201,29 @@ void MassCanceler::cancel_order(OrderIndex index, CancelReason reason) {
 }
 
 void MassCanceler::Summary::add_order(const Order& order) {
-  std::uint64_t& reference =
-      first_references.try_emplace({order.side, order.instrument_id}, UINT64_MAX).first->second;
-  reference = std::min(reference, order.order_reference);
+  candidates[{order.side, order.instrument_id}].push_back({order.order_reference, order.order_id});
+  ++candidate_count;
 }
 
-std::uint64_t MassCanceler::Summary::take_first_reference(Filter filter) {
+std::optional<MassCanceler::Candidate> MassCanceler::Summary::take_candidate(Filter filter) {
   const InstrumentId first_instrument_id =
       filter.instrument_id == kNoInstrument ? InstrumentId{} : filter.instrument_id;
-  std::uint64_t reference = UINT64_MAX;
   for (const Side side : {Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt}) {
     if (filter.side != Side{} && filter.side != side) {
       continue;
     }
-    const auto first = first_references.lower_bound({side, first_instrument_id});
-    const auto last = first_references.upper_bound({side, filter.instrument_id});
-    for (auto entry = first; entry != last; ++entry) {
-      reference = std::min(reference, entry->second);
+    const auto entry = candidates.lower_bound({side, first_instrument_id});
+    if (entry != candidates.end() && entry->first <= std::pair{side, filter.instrument_id}) {
+      const Candidate candidate = entry->second.back();
+      entry->second.pop_back();
+      if (entry->second.empty()) {
+        candidates.erase(entry);
+      }
+      --candidate_count;
+      return candidate;
     }
-    first_references.erase(first, last);
   }
-  return reference;
+  return std::nullopt;
 }
 
 }  // namespace kestrel

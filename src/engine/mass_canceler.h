@@ -4,7 +4,9 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "engine/book_jobs.h"
 
@@ -49,16 +51,22 @@ class MassCanceler {
   void clear_summaries() { summaries_.clear(); }
 
  private:
-  /// Lets a filtered mass cancel skip the orders that are older than its first match. Mass cancels
-  /// build it, so that orders do not pay for it. It is derived state, and affects only speed.
+  /// An order that had some side and instrument. It may have changed or gone since.
+  struct Candidate {
+    std::uint64_t reference = 0;
+    OrderId order_id{};
+  };
+
+  /// Lets a filtered mass cancel visit only the orders that it may select. Mass cancels build it,
+  /// so that orders do not pay for it. It is derived state, and affects only speed.
   struct Summary {
     std::uint64_t last_reference = 0;  // It covers the account's orders up to this one.
-    /// A lower bound of their order references, for each side and instrument that they may have.
-    absl::btree_map<std::pair<Side, InstrumentId>, std::uint64_t> first_references;
+    std::size_t candidate_count = 0;
+    absl::btree_map<std::pair<Side, InstrumentId>, std::vector<Candidate>> candidates;
 
     void add_order(const Order& order);
-    /// Removes the entries that `filter` selects. Returns their minimum, or UINT64_MAX.
-    std::uint64_t take_first_reference(Filter filter);
+    /// Removes and returns one candidate that `filter` selects.
+    std::optional<Candidate> take_candidate(Filter filter);
   };
 
   void cancel_settled_orders(AccountIndex account_index, Filter filter, CancelReason reason);
@@ -66,9 +74,13 @@ class MassCanceler {
   void cancel_best_orders(InstrumentId instrument_id, std::function<bool(const Order&)> is_selected,
                           CancelReason reason);
   void extend_summary(AccountIndex account_index, Summary& summary);
-  void cancel_from_reference(AccountIndex account_index, std::uint64_t reference, Filter filter,
-                             CancelReason reason);
+  /// Drops the summary if most of its candidates are gone, which bounds its size.
+  void drop_stale_summary(AccountIndex account_index);
+  void cancel_candidates(AccountIndex account_index, Summary& summary, Filter filter,
+                         CancelReason reason);
   void cancel_from_order(OrderIndex first_index, Filter filter, CancelReason reason);
+  /// Returns false if it has added a step that must first settle the order in its cross.
+  bool try_cancel_order(OrderIndex index, CancelReason reason);
   void cancel_order(OrderIndex index, CancelReason reason);
 
   EngineAccountTable& accounts_;

@@ -58,7 +58,11 @@ bool StatusTable::store_status(InstrumentStatus status) {
     while (entries_.size() <= to_underlying(instrument_id)) {
       entries_.push_back({.status = {static_cast<InstrumentId>(entries_.size())}});
     }
-    entries_[to_underlying(instrument_id)] = {.status = status, .rules = rules};
+    Entry& entry = entries_[to_underlying(instrument_id)];
+    if (is_changed || rules.volatility_bps == 0 || rule_version_ < RuleVersion::kRelease041) {
+      entry = {.status = status};  // It renews the anchor.
+    }
+    entry.rules = rules;
   }
   market_.set_conditional(instrument_id, status.is_halted || rules.volatility_bps != 0 ||
                                              status.phase != TradingPhase::kContinuous);

@@ -20,6 +20,8 @@ class StatusTable {
   StatusTable(const NodeContext& context, MarketTable& market, const LastTrades& last_trades,
               FeedWriter& feed, ChannelTable& channels);
 
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
+
   /// Returns the instruments of this engine that `scope` selects.
   [[nodiscard]] std::vector<InstrumentId> list_instruments(const TradingScope& scope = {}) const;
 
@@ -93,6 +95,7 @@ class StatusTable {
   const LastTrades& last_trades_;
   FeedWriter& feed_;
   ChannelTable& channels_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
   std::vector<Entry> entries_;  // Indexed by InstrumentId.
   TradingRuleTable rules_;
   Flag is_market_halted_ = false;

@@ -34,6 +34,7 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   const std::uint8_t engine_count = state_.get_market().engine_count;
   if (event.type == kInstrumentChanged) {
     hand_over_instrument(event.get_body<Instrument>());
+    record_band_change(event.get_body<Instrument>());
   } else if (event.type == kAccountKilled) {
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   } else if (event.type == kBalanceSet || event.type == kExposureModeSet) {
@@ -226,8 +227,24 @@ void AdminActions::send_market_controls(EngineMask engines) {
   }
 }
 
+// The instrument's event is the next one.
+void AdminActions::record_band_change(const Instrument& instrument) {
+  const Instrument* const previous = state_.get_reference_data().find_instrument(instrument.id);
+  if (previous != nullptr && state_.get_rule_version() >= RuleVersion::kRelease041 &&
+      (previous->lower_band != instrument.lower_band ||
+       previous->upper_band != instrument.upper_band)) {
+    band_sequences_.sequences[instrument.id] = state_.get_last_sequence() + 1;
+  }
+}
+
+bool AdminActions::has_unconfirmed_band(const Instrument& instrument) const {
+  const auto entry = band_sequences_.sequences.find(instrument.id);
+  return entry != band_sequences_.sequences.end() &&
+         !commands_.is_confirmed(entry->second, make_engine_mask(instrument.engine_id));
+}
+
 // The band changes at once, because nothing trades until the next day, and so that an operator can
-// override it before then.
+// override it before then. An unconfirmed band follows the auction, so it is such an override.
 void AdminActions::on_status_report(const InstrumentStatus& status) {
   const ReferenceData& data = state_.get_reference_data();
   const bool is_close = status.phase == TradingPhase::kClosed &&
@@ -240,6 +257,9 @@ void AdminActions::on_status_report(const InstrumentStatus& status) {
     return;
   }
   Instrument instrument = *data.find_instrument(status.instrument_id);
+  if (has_unconfirmed_band(instrument)) {
+    return;
+  }
   const PriceRange band =
       PriceRange::around(status.closing_price, basis_points).round_inward(instrument.tick_size);
   instrument.lower_band = band.lower;

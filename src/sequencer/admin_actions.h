@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "sequencer/band_sequences.h"
 #include "sequencer/engine_commands.h"
 #include "sequencer/engine_sets.h"
 #include "sequencer/exchange_state.h"
@@ -60,6 +61,9 @@ class AdminActions {
   /// Likewise.
   [[nodiscard]] EngineSets& get_engine_sets() { return engine_sets_; }
   [[nodiscard]] const EngineSets& get_engine_sets() const { return engine_sets_; }
+  /// Likewise.
+  [[nodiscard]] BandSequences& get_band_sequences() { return band_sequences_; }
+  [[nodiscard]] const BandSequences& get_band_sequences() const { return band_sequences_; }
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
@@ -77,6 +81,8 @@ class AdminActions {
   /// Gives newly added engines the market's halt and rules.
   void hand_over_instrument(const Instrument& instrument);
   void send_market_controls(EngineMask engines);
+  void record_band_change(const Instrument& instrument);
+  [[nodiscard]] bool has_unconfirmed_band(const Instrument& instrument) const;
   void on_kill_published(const StreamEvent& event);
   void commit_engine_set(CompletedRequest& request, StreamEvent event, const MarketState& market);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);
@@ -96,6 +102,7 @@ class AdminActions {
   std::deque<PendingKill> pending_kills_;  // Those that lack a confirmation, oldest first.
   RetainedCredits retained_credits_;
   EngineSets engine_sets_;
+  BandSequences band_sequences_;
 };
 
 }  // namespace kestrel

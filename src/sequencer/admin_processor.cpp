@@ -205,6 +205,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kUsageMeasurements,
                         actions_.get_retained_credits());
   save_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
+  save_optional_section(checkpoint, SectionTag::kPendingBands, actions_.get_band_sequences());
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -221,6 +222,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kUsageMeasurements,
                         actions_.get_retained_credits());
   load_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
+  load_optional_section(checkpoint, SectionTag::kPendingBands, actions_.get_band_sequences());
 }
 
 void AdminProcessor::hash_part(std::size_t index) {

@@ -123,6 +123,13 @@ bool is_valid_instrument(const Instrument& instrument, std::size_t engine_count)
          instrument.upper_band <= kMaxPrice;
 }
 
+/// Returns whether the band contains a multiple of the tick.
+bool has_valid_price(const Instrument& instrument) {
+  const std::uint32_t tick = to_underlying(instrument.tick_size);
+  return tick != 0 &&
+         to_underlying(instrument.upper_band) / tick * tick >= to_underlying(instrument.lower_band);
+}
+
 Instrument merge_instrument(Instrument existing, const Instrument& requested,
                             InstrumentChange change) {
   if (change == InstrumentChange::kSetHalted) {
@@ -147,14 +154,7 @@ RequestStatus check_listing_change(const Instrument& instrument, const ExchangeS
   if (state.get_market().phase != MarketPhase::kClosed) {
     return kWrongMarketPhase;
   }
-  if (instrument.is_delisted()) {
-    return kOk;
-  }
-  const std::uint32_t tick = to_underlying(instrument.tick_size);
-  return tick != 0 && to_underlying(instrument.upper_band) / tick * tick >=
-                          to_underlying(instrument.lower_band)
-             ? kOk
-             : kInvalidArgument;
+  return instrument.is_delisted() || has_valid_price(instrument) ? kOk : kInvalidArgument;
 }
 
 RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
@@ -185,6 +185,11 @@ RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
   event.set_body(instrument);
   if (change == InstrumentChange::kSetTickSize || change == InstrumentChange::kDelist) {
     return check_listing_change(instrument, state);
+  }
+  // An instrument that has such a band from an earlier release can still be halted or moved.
+  if ((change == InstrumentChange::kAdd || change == InstrumentChange::kSetBands) &&
+      state.get_rule_version() >= RuleVersion::kRelease041 && !has_valid_price(instrument)) {
+    return kInvalidArgument;
   }
   return is_valid_instrument(instrument, state.get_market().engine_count) ? kOk : kInvalidArgument;
 }

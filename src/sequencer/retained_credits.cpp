@@ -54,11 +54,15 @@ void RetainedCredits::retain_break_value(ExchangeState& state, const StreamEvent
 
 void RetainedCredits::measure_break(const ExchangeState& state, const StreamEvent& event,
                                     EngineMask engines) {
-  if (const AccountLedger ledger = *state.find_ledger(event.account_id); ledger.is_net()) {
+  const AccountLedger ledger = *state.find_ledger(event.account_id);
+  const bool may_free_credit =
+      state.get_rule_version() >= RuleVersion::kRelease041 &&
+      state.get_risk_settings().get_retained_credit(event.account_id) != Money{};
+  if (ledger.is_net() || may_free_credit) {
     measurements_[event.account_id] = {
         .sequence = event.sequence,
         .awaited_engines = engines,
-        .max_use = compute_max_use(ledger, ExposureMode::kNet, state)};
+        .max_use = compute_max_use(ledger, ledger.limits.exposure_mode, state)};
   }
 }
 

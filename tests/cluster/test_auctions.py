@@ -130,7 +130,7 @@ def test_opening_auction_survives_every_failover(cluster, desk):
                               time_in_force=TimeInForce.IMMEDIATE_OR_CANCEL)
     price = parse_price("102")
     wait_for_value(lambda: fetch_feed_messages(desk, "I")[-1:],
-                   [("I", 8, 2, "B", SYMBOLS[0], 0, price, PRICE, "O")])
+                   [("I", 8, 2, "B", SYMBOLS[0], 0, price, price, "O")])
     assert not fetch_feed_messages(desk, "A")
 
     for node in [cluster.find_leader("engine-0"), cluster.find_leader("sequencer"),
@@ -203,7 +203,7 @@ def test_volatility_call_ends_by_itself_after_a_leader_change(cluster, desk):
         assert [receive_state(client)[1] for _ in range(2)] == ["P", "T"]
     buyer.expect_report(Executed, price=parse_price("103"), liquidity="K")
     assert fetch_feed_messages(desk, "J") == [
-        ("J", SYMBOLS[0], PRICE, parse_price("102"), parse_price("98"), 0)]
+        ("J", SYMBOLS[0], PRICE, UPPER_BAND, parse_price("90"), 0)]
 
 
 def test_large_auction_completes_exactly_once_when_its_leader_dies(cluster, desk):
@@ -353,3 +353,21 @@ def test_sell_replaced_before_its_gateway_learns_of_the_call_takes_part(start_ex
         pytest.fail(f"the replaced sell got {seller.receive_report()}")
     seller.expect_report(Executed, price=parse_price("104"))
     seller.wait_for_exposure(filled=parse_price("104"))
+
+
+def test_day_end_in_a_call_reports_no_earlier_closing_price(cluster, desk):
+    desk.apply_action("instrument call --auction closing", SYMBOLS[0])
+    desk.apply_action("instrument uncross", SYMBOLS[0])
+    desk.end_day()
+    desk.start_day()
+    desk.apply_action("instrument call --auction closing", SYMBOLS[0])
+    desk.end_day()
+    with connect_listener(cluster) as client:
+        status = client.wait_for_event(TradingStatus, TIMEOUT_SECONDS)
+    assert (status.symbol, status.state, status.auction_price) == (SYMBOLS[0], "C", 0)
+
+
+def test_band_without_a_multiple_of_the_tick_is_refused(cluster, desk):
+    desk.apply_action("instrument add NEW 1 100")
+    desk.expect_refusal("invalid_argument", "instrument set-bands NEW 100.2 100.8")
+    desk.apply_action("instrument set-bands NEW 100.2 101")

@@ -311,3 +311,29 @@ def test_no_execution_follows_a_break_that_the_session_omits(cluster, desk):
     seller.execute_order(2, side="S")
     cluster.gateways[0].set_fault_rules()
     assert [packet.packet_type for packet in iter(buyer.receive_packet, None)] == [soup.DEBUG]
+
+
+def test_break_frees_the_retained_credit_of_a_gross_account(cluster, desk):
+    desk.apply_action("firm create north --limit 2000000")
+    desk.apply_action("account set-firm 1 north")
+    match_number = make_trade(open_session(cluster), open_session(cluster, 2, 1), 8)
+    wait_for_value(lambda: fetch_filled(desk, 1), "800.0000")
+    desk.apply_action("account set-balance 1 100")
+    assert desk.fetch_json("firm show north")["credit"] == "800.0000"
+    break_trade(desk, match_number)
+    wait_for_value(lambda: desk.fetch_json("firm show north")["credit"], "100.0000")
+
+
+def test_break_of_one_match_keeps_its_auction_in_the_prices(cluster, desk):
+    buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
+    desk.apply_action("instrument call", SYMBOLS[0])
+    for quantity in [1000, 1]:
+        buyer.enter_order(quantity)
+    seller.enter_order(1001, side="S")
+    desk.apply_action("instrument uncross", SYMBOLS[0])
+    buyer.expect_report(Executed)
+    break_trade(desk, buyer.expect_report(Executed).match_number)
+    buyer.expect_report(BrokenTrade)
+    buyer.enter_order(7)  # The feed has it after the break.
+    wait_for_value(lambda: len(desk.fetch_json("market depth", SYMBOLS[0])["bids"]), 1)
+    assert len(desk.fetch_json("market depth", SYMBOLS[0])["trades"]) == 1

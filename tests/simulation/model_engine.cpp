@@ -553,11 +553,7 @@ ModelEngine::Sweep ModelEngine::plan_sweep(const TrueOrder& taker, std::int64_t 
     if (taker.policy.is_post_only()) {
       break;
     }
-    if (const auto [lower, upper] = phases_.update_volatility_band(taker.instrument_id);
-        maker->price < lower || maker->price > upper) {
-      sweep.is_interrupted = true;
-      break;
-    }
+    const auto [lower, upper] = phases_.update_volatility_band(taker.instrument_id);
     const bool is_self_trade = maker->account_id == taker.account_id;
     if (is_self_trade && prevention == SelfTradePrevention::kCancelOldest) {
       sweep.matches.emplace_back(maker, 0);
@@ -566,6 +562,10 @@ ModelEngine::Sweep ModelEngine::plan_sweep(const TrueOrder& taker, std::int64_t 
     if ((is_self_trade && prevention == SelfTradePrevention::kCancelNewest) ||
         maker->price > reserve_price) {
       sweep.may_rest = false;
+      break;
+    }
+    if (maker->price < lower || maker->price > upper) {
+      sweep.is_interrupted = true;
       break;
     }
     const Quantity quantity = std::min(maker->open_quantity, taker.open_quantity - sweep.quantity);

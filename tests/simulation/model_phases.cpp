@@ -54,7 +54,7 @@ void ModelPhases::update_instruments() {
     State& state = states_[instrument_id];
     const bool is_halted = is_market_halted_ || instrument.is_halted;
     const TradingRules rules = rules_.get_rules(instrument_id);
-    if (is_halted != state.is_halted || rules != state.rules) {
+    if (is_halted != state.is_halted || rules.volatility_bps == 0) {
       state.anchor_price = 0;
     }
     state.is_halted = is_halted;

@@ -130,7 +130,7 @@ bool MarketBook::apply(const itch::CrossTrade& message) {
     auto& trades = instrument->trades;
     const auto trade =
         std::ranges::find(trades, MatchNumber{+message.match_number}, &BookTrade::match_number);
-    if (trade != trades.end()) {
+    if (trade != trades.end() && !trade->is_auction) {
       trades.erase(trade);
     }
   }
@@ -185,7 +185,8 @@ void MarketBook::reduce_order(BookOrder& order, Quantity quantity) {
 
 void MarketBook::add_trade(std::uint16_t locate, const auto& message, Price price) {
   instruments_[locate].trades.push_front(
-      {MatchNumber{+message.match_number}, message.header.timestamp, message.quantity, price});
+      {MatchNumber{+message.match_number}, message.header.timestamp, message.quantity, price,
+       std::same_as<decltype(message), const itch::CrossTrade&>});
 }
 
 }  // namespace kestrel

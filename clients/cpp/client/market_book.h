@@ -22,6 +22,9 @@ struct BookTrade {
   std::uint64_t timestamp = 0;  // Nanoseconds since midnight UTC.
   std::uint64_t quantity = 0;
   Price price{};
+  /// It has an auction's total and last match number. The feed does not say how much of it a break
+  /// voids, so no break removes it.
+  bool is_auction = false;
 };
 
 struct BookInstrument {

@@ -24,6 +24,12 @@ class Trade(NamedTuple):
     price: int
 
 
+class _AuctionTrade(Trade):
+    """An auction's total. The feed does not say how much of it a break voids, so it stays."""
+
+    __slots__ = ()
+
+
 @dataclasses.dataclass(slots=True)
 class BookOrder:
     symbol: str
@@ -108,7 +114,8 @@ class MarketBook:
             case itch.BrokenTrade():
                 trades = self._located[message.locate].trades
                 for trade in [old for old in trades if old.match_number == message.match_number]:
-                    trades.remove(trade)
+                    if not isinstance(trade, _AuctionTrade):
+                        trades.remove(trade)
             case itch.TradingAction():
                 instrument = self._located[message.locate]
                 instrument.state, instrument.reason = message.state, message.reason
@@ -139,5 +146,6 @@ class MarketBook:
         self, message: itch.OrderExecuted | itch.OrderExecutedWithPrice | itch.CrossTrade,
         price: int,
     ) -> None:
+        trade_type = _AuctionTrade if isinstance(message, itch.CrossTrade) else Trade
         self._located[message.locate].trades.appendleft(
-            Trade(message.match_number, message.timestamp, message.quantity, price))
+            trade_type(message.match_number, message.timestamp, message.quantity, price))

@@ -126,6 +126,7 @@ def test_book_aggregates_levels_and_records_trades_at_the_makers_price():
         itch.OrderExecuted(1, 0, 1, 2, 1), itch.OrderExecuted(1, 0, 3, 9, 2),
         itch.OrderExecutedWithPrice(1, 0, 5, 1, 3, "N", 85),
         itch.CrossTrade(1, 0, 1, "TEST", 85, 3, "C"), itch.BrokenTrade(1, 0, 2),
+        itch.BrokenTrade(1, 0, 3),
     ]:
         book.apply_message(message)
     instrument = book.instruments["TEST"]

@@ -10,7 +10,8 @@ using enum ouch::TradingState;
 
 // A halt is announced as soon as this gateway enforces it, and its end once the engine has applied
 // it.
-ouch::TradingStatus convert_status(const Instrument& instrument, const InstrumentStatus& status) {
+ouch::TradingStatus convert_status(const Instrument& instrument, const InstrumentStatus& status,
+                                   std::uint32_t day_number) {
   ouch::TradingStatus report{.symbol = instrument.symbol,
                              .auction_price = to_underlying(status.auction_price)};
   if (instrument.is_delisted()) {
@@ -19,7 +20,8 @@ ouch::TradingStatus convert_status(const Instrument& instrument, const Instrumen
     report.state = kHalted;
   } else if (status.phase == TradingPhase::kClosed) {
     report.state = kClosed;
-    report.auction_price = to_underlying(status.closing_price);
+    report.auction_price =
+        status.closing_day == day_number ? to_underlying(status.closing_price) : 0;
   } else if (status.phase != TradingPhase::kContinuous) {
     report.state = status.is_volatility_call ? kVolatilityCall : kCall;
     report.cross = ouch::get_cross_code(status.cross);
@@ -58,7 +60,8 @@ std::optional<ouch::TradingStatus> StatusBoard::update_status(InstrumentId instr
   }
   statuses_.resize(std::max<std::size_t>(statuses_.size(), to_underlying(instrument_id) + 1));
   const ouch::TradingStatus status =
-      convert_status(*instrument, data_.get_trading_data().get_status(instrument_id));
+      convert_status(*instrument, data_.get_trading_data().get_status(instrument_id),
+                     data_.get_market_state().day_number);
   if (instrument->is_delisted()) {
     statuses_[to_underlying(instrument_id)] = {};
     const bool is_new = data_.find_instrument(status.symbol) == nullptr &&

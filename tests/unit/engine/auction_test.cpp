@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "engine_fixture.h"
@@ -77,6 +79,28 @@ class AuctionTest : public EngineTest {
       return line.starts_with("accepted") || line.starts_with("reserved");
     });
     return lines;
+  }
+
+  /// Returns the feed's messages of one type, since the first call after a restart.
+  template <typename Message>
+  std::vector<Message> list_feed_messages() {
+    FeedWriter& feed = engine_->get_feed();
+    if (!feed.is_recording()) {
+      feed.write_image({});
+    }
+    std::vector<Message> messages;
+    for (Bytes records = feed.get_records(); !records.empty();) {
+      itch::visit_message(consume_block(records), [&](const auto& message) {
+        if constexpr (std::same_as<decltype(message), const Message&>) {
+          messages.push_back(message);
+        }
+      });
+    }
+    return messages;
+  }
+
+  void set_rules(const TradingRules& rules) {
+    apply_event(EventType::kTradingRulesChanged, TradingRulesChange{.rules = rules});
   }
 
   /// Returns the newest reported status of kInstrument.
@@ -248,17 +272,54 @@ TEST_F(AuctionTest, CrossTradeHasTheLastMatchNumberOfItsOwnAuction) {
   enter_order(0, Side::kBuy, 1, 100, {}, kOtherInstrument);
   enter_order(1, Side::kSell, 1, 100, {}, kOtherInstrument);
   restart_from_checkpoint();
-  engine_->get_feed().write_image({});
+  ASSERT_THAT(list_feed_messages<itch::CrossTrade>(), IsEmpty());
   apply_timer();
-  std::vector<MatchNumber> match_numbers;
-  for (Bytes records = engine_->get_feed().get_records(); !records.empty();) {
-    itch::visit_message(consume_block(records), [&](const auto& message) {
-      if constexpr (std::same_as<decltype(message), const itch::CrossTrade&>) {
-        match_numbers.push_back(MatchNumber{+message.match_number});
-      }
-    });
-  }
-  EXPECT_THAT(match_numbers, ElementsAre(trade.match_number));
+  EXPECT_EQ(MatchNumber{+list_feed_messages<itch::CrossTrade>().at(0).match_number},
+            trade.match_number);
+}
+
+TEST_F(AuctionTest, FeedHasThePricesAtWhichAVolatilityCallPairsAndCanReopen) {
+  ASSERT_THAT(list_feed_messages<itch::AuctionCollar>(), IsEmpty());
+  set_rules({.volatility_bps = 200});
+  enter_order(0, Side::kSell, 1, 107);
+  enter_order(1, Side::kBuy, 3, 107);
+  apply_timer();
+  const auto collar = list_feed_messages<itch::AuctionCollar>().at(0);
+  EXPECT_EQ((std::pair{+collar.lower_price, +collar.upper_price}), (std::pair{90U, kUpperBand}));
+  const auto imbalance = list_feed_messages<itch::Imbalance>().at(0);
+  EXPECT_EQ(+imbalance.paired_quantity, 1);
+  EXPECT_EQ(+imbalance.reference_price, 107);
+}
+
+TEST_F(AuctionTest, PreventedMatchOutsideTheVolatilityBandStartsNoCall) {
+  set_rules({.volatility_bps = 200});
+  enter_order(0, Side::kBuy, 1, 105);
+  const auto enter_sell = [&](std::uint32_t account, std::uint32_t price,
+                              SelfTradePrevention mode) {
+    EnterRequest request = make_order(account, ++last_order_id_, Side::kSell, 1, price);
+    request.instrument_id = kInstrument.id;
+    request.self_trade_prevention = mode;
+    apply_message(request);
+  };
+  enter_sell(1, 104, SelfTradePrevention::kOff);  // It has reserved too little.
+  enter_sell(0, 105, SelfTradePrevention::kCancelNewest);
+  enter_sell(0, 105, SelfTradePrevention::kCancelOldest);
+  EXPECT_THAT(take_changes(),
+              ElementsAre("canceled:K 1/2 1 released 104", "canceled:Q 0/3 1 released 105",
+                          "canceled:Q 0/1 1 released 105"));
+  EXPECT_EQ(get_status().phase, TradingPhase::kContinuous);
+}
+
+TEST_F(AuctionTest, ChangeOfARuleKeepsTheVolatilityAnchor) {
+  const auto cross_orders = [this](std::uint32_t price) {
+    enter_order(0, Side::kSell, 1, price);
+    enter_order(1, Side::kBuy, 1, price);
+  };
+  set_rules({.volatility_bps = 300});
+  cross_orders(102);
+  set_rules({.market_collar_bps = 100, .volatility_bps = 300});
+  cross_orders(104);
+  EXPECT_TRUE(get_status().is_volatility_call);
 }
 
 TEST_F(AuctionTest, NoSliceOfAnImbalanceOrAPricingVisitsAllPrices) {
@@ -314,6 +375,13 @@ TEST_F(HaltedAuctionTest, KillCompletesItWithoutTheOrdersOfAPagedCancel) {
 TEST_F(HaltedAuctionTest, LogOfRelease040KeepsTheExecutionsOfAPagedCancel) {
   engine_->set_rule_version(RuleVersion::kRelease040);
   EXPECT_EQ(kill_other_account_after_mass_cancel(), 1);
+}
+
+/// Expected to fail: K21 in journal/bugs.
+TEST_F(HaltedAuctionTest, KnownBugDayEndLeavesItToLaterEntries) {
+  apply_event(EventType::kMarketChanged, MarketState{1, MarketPhase::kClosing});
+  const TradingPhase phase = get_status().phase;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(phase, TradingPhase::kCrossing), "kCrossing");
 }
 
 /// An auction of several log entries, with other commands between them.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <random>
 
@@ -43,6 +45,11 @@ class BookJobsTest : public EngineTest {
   }
 
   void kill_account() { send_command(7, EventType::kAccountKilled, {}, EpochChange{Epoch{3}}); }
+
+  void expect_more_than_one_page() {
+    const std::uint64_t canceled_count = 6 - harness_.metrics.get_value("engine_open_orders");
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(canceled_count, 2), "canceled_count");
+  }
 
   std::vector<std::uint32_t> list_restated_ids() {
     std::vector<std::uint32_t> ids;
@@ -146,6 +153,29 @@ TEST_F(BookJobsTest, TheCloseIsPagedAndPrecedesTheNextOpen) {
   EXPECT_THAT(take_responses(), SizeIs(4));
   EXPECT_THAT(harness_.peek_messages<CommandApplied>(kSequencer), SizeIs(2));
   EXPECT_FALSE(is_timer_due());
+}
+
+// The next three are expected to fail: K21 in journal/bugs.
+
+TEST_F(BookJobsTest, KnownBugFilteredMassCancelIsPaged) {
+  send_message(MassCancelRequest{.epoch = kFirstEpoch, .side = Side::kSell});
+  expect_more_than_one_page();
+}
+
+TEST_F(BookJobsTest, KnownBugCancelingHaltIsPaged) {
+  Instrument instrument = make_instrument(0, 1);
+  instrument.engine_id = EngineId{1};
+  send_message(InstrumentHandover{.instrument = instrument}, kSequencer);
+  send_command(7, EventType::kTradingAction, kNoAccount,
+               TradingAction{.kind = TradingAction::Kind::kHalt, .cancels_orders = true});
+  expect_more_than_one_page();
+}
+
+TEST_F(BookJobsTest, KnownBugBandChangeIsPaged) {
+  Instrument instrument = make_instrument(0, 1);
+  instrument.lower_band = Price{200};
+  send_command(7, EventType::kInstrumentChanged, kNoAccount, instrument);
+  expect_more_than_one_page();
 }
 
 TEST_F(BookJobsTest, EarlierRulesHaveNoJobs) {

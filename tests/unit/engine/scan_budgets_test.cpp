@@ -75,6 +75,27 @@ TEST_F(ScanBudgetsTest, FloodOfPostOnlyOrdersDuringAJobScansTheBookOnce) {
   EXPECT_LT(slice_count_, kMaxScanSliceCount + 100);
 }
 
+// A cancel is never refused, so it needs an index instead of a budget.
+TEST_F(ScanBudgetsTest, FilteredMassCancelVisitsOnlyItsOwnOrders) {
+  constexpr std::uint32_t kSellCount = 100'000;
+  for (std::uint32_t id = 1; id <= kSellCount; ++id) {
+    send_message(make_order(1, id, Side::kSell, 1, 101));
+  }
+  const MassCancelRequest request{
+      .account_id = AccountId{1}, .epoch = kFirstEpoch, .side = Side::kSellShort};
+  send_message(request);
+  for (std::uint32_t id = 1; id <= 100; ++id) {
+    send_message(ModifyRequest{.side = Side::kSellShort,
+                               .epoch = kFirstEpoch,
+                               .account_id = AccountId{1},
+                               .order_id = OrderId{id},
+                               .quantity = 1});
+    engine_->on_messages(kGatewayA, to_bytes(request), {});
+    ASSERT_FALSE(engine_->has_unfinished_command());
+  }
+  EXPECT_EQ(engine_->get_account_totals(AccountId{1}).open_order_count, kSellCount - 100);
+}
+
 TEST_F(ScanBudgetsTest, LogOfRelease040HasNoBudgets) {
   engine_->set_rule_version(RuleVersion::kRelease040);
   EXPECT_EQ(send_unfillable_sell(1), "canceled:I");

@@ -125,6 +125,41 @@ class SequencerTest : public testing::Test {
   std::optional<Sequencer> sequencer_{std::in_place, harness_.context, harness_.channels, sink_};
 };
 
+class ClosingBandTest : public SequencerTest {
+ protected:
+  ClosingBandTest() {
+    send_message(kAdmin,
+                 AdminRequest{.instrument_change = InstrumentChange::kSetBands,
+                              .request_id = RequestId{1},
+                              .event = make_event(EventType::kInstrumentChanged, kNoAccount,
+                                                  Instrument{.symbol = get_instrument().symbol,
+                                                             .lower_band = Price{99},
+                                                             .upper_band = Price{101}})});
+  }
+
+  void report_closing_auction() {
+    send_message(kEngine, StatusReport{.status = {.phase = TradingPhase::kClosed,
+                                                  .closing_price = Price{100},
+                                                  .auction_count = 1}});
+  }
+
+  Instrument get_instrument() const {
+    return *sequencer_->get_state().get_reference_data().find_instrument(InstrumentId{});
+  }
+};
+
+TEST_F(ClosingBandTest, ReplacesABandThatPrecededTheAuction) {
+  confirm_all_commands();
+  report_closing_auction();
+  EXPECT_EQ(get_instrument().upper_band, Price{110});
+}
+
+TEST_F(ClosingBandTest, YieldsToABandThatTheEngineAppliesAfterTheAuction) {
+  report_closing_auction();
+  confirm_all_commands();
+  EXPECT_EQ(get_instrument().upper_band, Price{101});
+}
+
 /// The rule of releases before 0.4.0, to which their stored logs must still replay.
 class LegacyLoginTest : public SequencerTest {};
 
