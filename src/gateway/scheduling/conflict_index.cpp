@@ -29,14 +29,6 @@ boost::container::static_vector<BookSide, 2> list_selected_sides(const ClientReq
   return sides;
 }
 
-/// A market order crosses every opposite order.
-Price get_limit_price(const HeldRequest& held) {
-  if (held.request.policy.is_market()) {
-    return held.book_side.side.is_buy ? kMaxPrice : Price{};
-  }
-  return held.request.price;
-}
-
 }  // namespace
 
 void ConflictIndex::add_request(HeldRequest& held, std::optional<BookSide> original_side) {
@@ -55,7 +47,7 @@ void ConflictIndex::add_request(HeldRequest& held, std::optional<BookSide> origi
     for (const BookSide& side : list_selected_sides(request)) {
       mass_cancels_.insert(side);
     }
-  } else if (request.type != RequestType::kUnsupported) {
+  } else if (held.may_send_order()) {
     add_order_request(held, original_side);
   }
 }
@@ -71,7 +63,7 @@ void ConflictIndex::remove_request(const HeldRequest& held) {
     for (const BookSide& side : list_selected_sides(request)) {
       mass_cancels_.erase(mass_cancels_.lower_bound(side));
     }
-  } else if (request.type != RequestType::kUnsupported) {
+  } else if (held.may_send_order()) {
     remove_order_request(held);
   }
 }
@@ -141,7 +133,7 @@ void ConflictIndex::add_order_request(HeldRequest& held, std::optional<BookSide>
   ++entry.request_count;
   entry.book_side = merge_sides(entry.book_side, held.book_side);
   if (held.book_side.state == State::kKnown) {
-    prices_.insert({held.book_side.side, get_limit_price(held)});
+    prices_.insert({held.book_side.side, held.get_limit_price()});
   }
   ambiguous_count_ += held.book_side.state == State::kAmbiguous ? 1 : 0;
 }
@@ -155,7 +147,7 @@ void ConflictIndex::remove_order_request(const HeldRequest& held) {
   --orders_.at(request.order_id).request_count;
   erase_unused_entry(request.order_id);
   if (held.book_side.state == State::kKnown) {
-    prices_.erase(prices_.lower_bound({held.book_side.side, get_limit_price(held)}));
+    prices_.erase(prices_.lower_bound({held.book_side.side, held.get_limit_price()}));
   }
   ambiguous_count_ -= held.book_side.state == State::kAmbiguous ? 1 : 0;
 }

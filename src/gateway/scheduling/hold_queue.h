@@ -45,18 +45,32 @@ struct HeldRequest {
   ClientRequest request;
   MonotonicTime arrival_time;
   RequestPosition position = 0;
-  bool is_done = false;       // It needs no decision: it was applied early, or is a resend.
-  bool is_abandoned = false;  // An Enter or Replace that must not be sent.
-  bool has_started = false;   // A Mass Cancel that was applied early at some engines.
+  bool is_done = false;          // It needs no decision: it was applied early, or is a resend.
+  bool is_abandoned = false;     // An Enter or Replace that must not be sent.
+  bool has_started = false;      // A Mass Cancel that was applied early at some engines.
+  RejectReason expiry_reason{};  // An Enter or Replace that has timed out before its turn.
   // For ConflictIndex.
   HeldBookSide book_side;
   RequestPosition next_reduction_position = 0;  // Of the same order.
+
+  [[nodiscard]] bool may_send_order() const {
+    return request.type <= RequestType::kReplace && expiry_reason == RejectReason{};
+  }
+  /// A market order crosses every opposite order.
+  [[nodiscard]] Price get_limit_price() const {
+    if (request.policy.is_market()) {
+      return book_side.side.is_buy ? kMaxPrice : Price{};
+    }
+    return request.price;
+  }
 };
 
 /// One account's undecided requests in arrival order, and the deferred reductions: those that have
 /// had their turn, but concern orders that an engine may yet restate.
 class HoldQueue {
  public:
+  static constexpr MonotonicTime kOverdueTime = MonotonicTime::min();
+
   explicit HoldQueue(HoldTotals& totals) : totals_{totals} {}
   HoldQueue(const HoldQueue&) = delete;
   HoldQueue& operator=(const HoldQueue&) = delete;
@@ -91,6 +105,9 @@ class HoldQueue {
     return requests_[position - requests_.front().position];
   }
   void visit_requests(auto&& visitor) { std::ranges::for_each(requests_, visitor); }
+  void visit_requests_backwards(auto&& visitor) {
+    std::for_each(requests_.rbegin(), requests_.rend(), visitor);
+  }
 
   [[nodiscard]] bool is_full() const {
     return totals_.request_count >= kMaxHeldRequests ||
@@ -106,6 +123,13 @@ class HoldQueue {
   void add_blocked_reduction(RequestPosition position, MonotonicTime now) {
     if (blocked_reductions_.empty() || blocked_reductions_.back().position != position) {
       push_and_grow(blocked_reductions_, {position, now});
+    }
+  }
+  void clear_blocked_reductions() { blocked_reductions_.clear(); }
+  /// Makes find_blocking_time return kOverdueTime for those that are blocked now.
+  void mark_blocked_reductions_overdue() {
+    for (BlockedReduction& reduction : blocked_reductions_) {
+      reduction.time = kOverdueTime;
     }
   }
   /// Returns since when such a reduction has waited. The queue is not empty.

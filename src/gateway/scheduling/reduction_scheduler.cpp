@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "gateway/scheduling/waiting_reductions.h"
+
 namespace kestrel::gateway {
 namespace {
 
@@ -91,16 +93,43 @@ void ReductionScheduler::retry_reductions(OrderId order_id) {
   }
 }
 
-// PositionCheck counts a release at once, so none may precede a held request under the same limit.
-bool ReductionScheduler::has_conflict(const Order& order) const {
-  const BookSide side = get_book_side(order);
+void ReductionScheduler::expire_blocking_requests(RejectReason reason) {
+  WaitingReductions reductions;
+  holds_.visit_requests_backwards([&](HeldRequest& held) {
+    const ClientRequest& request = held.request;
+    if (held.is_done) {
+      return;
+    }
+    if (request.type >= RequestType::kCancel) {
+      const Order* const order = find_restated_order(ownership_, orders_, request.order_id);
+      if (order != nullptr && order->get_uncanceled_quantity() > 0) {
+        reductions.add_order(order->id, get_book_side(*order), order->price,
+                             has_position_limit(*order));
+      }
+    } else if (request.type == RequestType::kMassCancel) {
+      if (const auto filter = resolve_filter(request); filter && orders_.may_have_orders(*filter)) {
+        reductions.add_mass_cancel(request);
+      }
+    } else if (held.may_send_order() && reductions.is_blocked_by(held)) {
+      held.expiry_reason = reason;
+      context_.metrics.expiry_count.add();
+    }
+  });
+}
+
+bool ReductionScheduler::has_position_limit(const Order& order) const {
   const PositionLimit* const limit =
       context_.reference_data.get_risk_settings().find_position_limit(orders_.get_account_id(),
                                                                       order.instrument_id);
-  const bool is_limited = limit != nullptr && (side.is_buy ? limit->max_long : limit->max_short) !=
-                                                  PositionLimit::kUnlimited;
+  return limit != nullptr &&
+         (is_buy(order.side) ? limit->max_long : limit->max_short) != PositionLimit::kUnlimited;
+}
+
+// PositionCheck counts a release at once, so none may precede a held request under the same limit.
+bool ReductionScheduler::has_conflict(const Order& order) const {
+  const BookSide side = get_book_side(order);
   return conflicts_.has_conflict(order.id, side, order.price) ||
-         (is_limited && conflicts_.has_order_request(side));
+         (has_position_limit(order) && conflicts_.has_order_request(side));
 }
 
 BookSide ReductionScheduler::get_book_side(const Order& order) const {

@@ -7,7 +7,8 @@ namespace kestrel::gateway {
 namespace {
 
 /// An outage must not keep a live order from being reduced. The requests that such a reduction
-/// waits for time out this soon, which gives the outcomes of a shorter timeout.
+/// waits for time out this soon, which gives the outcomes of a shorter timeout. Each gets its
+/// reject in its turn, because that uses up its id.
 constexpr Duration kBlockedReductionTimeout = 50ms;
 
 }  // namespace
@@ -78,13 +79,17 @@ void RequestScheduler::retry_requests(const Decide& decide) {
     const HeldRequest& held = holds_.get_requests().front();
     if (const HoldReason hold_reason = decide_held_request(held, decide);
         hold_reason != HoldReason::kNone) {
+      if (find_expired_blocking_time(hold_reason) > HoldQueue::kOverdueTime) {
+        expire_blocking_requests();
+        continue;
+      }
       const auto reject_reason = check_expiry(hold_reason);
       if (!reject_reason) {
         return;
       }
       context_.metrics.expiry_count.add();
       reject_request(held.request, *reject_reason);
-    } else if (is_first) {
+    } else if (is_first && held.expiry_reason == RejectReason{}) {
       hold_progress_time_ = orders_.get_client().sink->pending_counts.hold_progress_time =
           context_.now.monotonic;
     }
@@ -95,6 +100,9 @@ void RequestScheduler::retry_requests(const Decide& decide) {
 HoldReason RequestScheduler::decide_held_request(const HeldRequest& held, const Decide& decide) {
   if (held.is_done) {
     return HoldReason::kNone;
+  }
+  if (held.expiry_reason != RejectReason{}) {
+    return reject_request(held.request, held.expiry_reason);
   }
   if (held.is_abandoned) {
     return reject_request(held.request, RejectReason::kUnavailable);
@@ -153,6 +161,34 @@ bool RequestScheduler::is_outage(HoldReason reason) const {
                                          : reason == HoldReason::kStreamGap;
 }
 
+std::optional<MonotonicTime> RequestScheduler::find_expired_blocking_time(HoldReason reason) {
+  const auto blocking_time = holds_.find_blocking_time();
+  if (!blocking_time || !is_outage(reason) ||
+      holds_.get_requests().front().request.type == RequestType::kMassCancel) {
+    return std::nullopt;
+  }
+  const MonotonicTime start_time =
+      std::max(*blocking_time, context_.stream.get_gap_start_time().value_or(*blocking_time));
+  return context_.now.monotonic >= start_time + kBlockedReductionTimeout ? blocking_time
+                                                                         : std::nullopt;
+}
+
+// A reduction that is still blocked waits for a Mass Cancel's turn, and so for every request
+// before that.
+void RequestScheduler::expire_blocking_requests() {
+  reductions_.expire_blocking_requests(select_expiry_reason());
+  holds_.clear_blocked_reductions();
+  reindex_held_requests();
+  holds_.mark_blocked_reductions_overdue();
+}
+
+RejectReason RequestScheduler::select_expiry_reason() const {
+  if (context_.stream.get_gap_start_time()) {
+    return RejectReason::kStreamGap;
+  }
+  return holds_.is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
+}
+
 std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
   const GatewayConfig& config = context_.config;
   const auto gap_start_time = context_.stream.get_gap_start_time();
@@ -166,23 +202,11 @@ std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
   } else if (reason == HoldReason::kStreamGap) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
   }
-  const auto blocking_time = holds_.find_blocking_time();
-  if (blocking_time && is_outage(reason) &&
-      holds_.get_requests().front().request.type != RequestType::kMassCancel) {
-    deadline =
-        std::min(deadline, std::max(*blocking_time, gap_start_time.value_or(*blocking_time)) +
-                               kBlockedReductionTimeout);
-  }
-  if (context_.now.monotonic < deadline && !holds_.is_full()) {
+  if (context_.now.monotonic < deadline && !holds_.is_full() &&
+      !find_expired_blocking_time(reason)) {
     return std::nullopt;
   }
-  if (reason == HoldReason::kKillCheck) {
-    return RejectReason::kAccountKilled;
-  }
-  if (gap_start_time) {
-    return RejectReason::kStreamGap;
-  }
-  return holds_.is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
+  return reason == HoldReason::kKillCheck ? RejectReason::kAccountKilled : select_expiry_reason();
 }
 
 }  // namespace kestrel::gateway

@@ -58,6 +58,11 @@ class RequestScheduler {
   void pop_held_request();
   /// Returns whether a wait for `reason` is more than a leader change or work in progress.
   [[nodiscard]] bool is_outage(HoldReason reason) const;
+  /// Returns since when a reduction has waited, if the outage `reason` has blocked it for too long.
+  [[nodiscard]] std::optional<MonotonicTime> find_expired_blocking_time(HoldReason reason);
+  /// Lets the blocked reductions proceed. The other held requests continue to wait.
+  void expire_blocking_requests();
+  [[nodiscard]] RejectReason select_expiry_reason() const;
   /// Returns the reason with which to reject the oldest held request now, if any.
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason);
 

@@ -126,7 +126,7 @@ TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutALogin) {
   client.send_requests(make_replace(1, 3, 2), make_cancel(1), make_replace(2, 4, 2),
                        make_mass_cancel(5), make_buy(6, 1), make_cancel(6));
   EXPECT_THAT(client.receive_packets(310ms),
-              ElementsAre("rejected 3 unavailable", "canceled 1 1 U", "rejected 4 unavailable",
+              ElementsAre("rejected 3 unavailable", "rejected 4 unavailable", "canceled 1 1 U",
                           "canceled 2 1 U"));
   EXPECT_THAT(release_engine(client),
               UnorderedElementsAre("mass canceled 5", "next 7", "accepted 6 1", "canceled 6 1 U"));
@@ -160,6 +160,56 @@ TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAGap) {
   get_cluster().run_for(config.stream.silence_timeout);
   client.send_requests(make_sell(2, 1), make_cancel(1), make_buy(3, 1));
   EXPECT_THAT(client.receive_packets(60ms), ElementsAre("rejected 2 stream_gap", "canceled 1 1 U"));
+}
+
+/// Order 1 is a live buy at engine 0, and a gap holds order 2, which no reduction concerns.
+class BlockedReductionTest : public RequestOrderTest {
+ protected:
+  TestClient start_gap() {
+    config.gateway.gap_timeout = 1s;
+    TestClient client = start_session();
+    client.execute_requests(make_buy(1, 1));
+    get_cluster().set_drop_filter(select_stream(kGateway0));
+    get_cluster().run_for(config.stream.silence_timeout);
+    client.send_requests(make_buy(2, 1, 100, kEngine1Symbol));
+    return client;
+  }
+
+  Packets end_gap(TestClient& client) {
+    get_cluster().set_drop_filter({});
+    return client.receive_packets(100ms);
+  }
+};
+
+TEST_F(BlockedReductionTest, ExpiresOnlyTheOrdersThatCrossOrReplaceItsOrder) {
+  TestClient client = start_gap();
+  client.send_requests(make_sell(3, 1), make_sell(4, 1, 102), make_replace(1, 5, 2),
+                       make_buy(6, 1, 90), make_cancel(1), make_sell(7, 1));
+  EXPECT_THAT(client.receive_packets(60ms), ElementsAre("canceled 1 1 U"));
+  EXPECT_THAT(client.receive_packets(200ms), IsEmpty());
+  EXPECT_THAT(end_gap(client),
+              UnorderedElementsAre("accepted 2 1", "rejected 3 stream_gap", "accepted 4 1",
+                                   "rejected 5 stream_gap", "accepted 6 1", "accepted 7 1"));
+}
+
+TEST_F(BlockedReductionTest, ExpiresOnlyTheOrdersUnderItsPositionLimit) {
+  config.gateway.gap_timeout = 1s;
+  change_reference_data(EventType::kPositionLimitSet,
+                        PositionLimit{.account_id = kAccountId, .max_long = 5});
+  TestClient client = start_gap();
+  client.send_requests(make_buy(3, 1, 90), make_sell(4, 1, 102), make_cancel(1));
+  EXPECT_THAT(client.receive_packets(60ms), ElementsAre("canceled 1 1 U"));
+  EXPECT_THAT(end_gap(client),
+              UnorderedElementsAre("accepted 2 1", "rejected 3 stream_gap", "accepted 4 1"));
+}
+
+TEST_F(BlockedReductionTest, MassCancelExpiresOnlyTheOrdersOfItsInstrument) {
+  TestClient client = start_gap();
+  client.send_requests(make_buy(3, 1),
+                       ouch::MassCancel{.order_id = OrderId{4}, .symbol = kEngine0Symbol});
+  EXPECT_THAT(client.receive_packets(200ms), ElementsAre("canceled 1 1 U"));
+  EXPECT_THAT(end_gap(client),
+              UnorderedElementsAre("accepted 2 1", "rejected 3 stream_gap", "mass canceled 4"));
 }
 
 TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAStalledEngine) {
