@@ -248,22 +248,6 @@ void SessionTable::on_credential_changed(const StreamEvent& event) {
   }
 }
 
-void SessionTable::on_reference_event(const StreamEvent& event) {
-  if (const auto status = statuses_.on_event(event)) {
-    for (const auto& [name, session] : status_subscribers_) {
-      notification_count_.add();
-      session->report_status(*status);
-    }
-  }
-}
-
-void SessionTable::enable_status_reports(Session& session) {
-  status_subscribers_.emplace(session.name, &session);
-  for (const ouch::TradingStatus& status : statuses_.list_statuses()) {
-    session.report_status(status);
-  }
-}
-
 void SessionTable::on_market_changed(const StreamEvent& event) {
   const bool is_open = is_day_start(event);
   if (is_open) {
@@ -359,7 +343,7 @@ void SessionTable::end_session(Session& session) {
   }
   session.close_accounts();
   sessions_by_login_.erase({session.username, session.name});
-  status_subscribers_.erase(session.name);
+  statuses_.remove_subscriber(session);
   sessions_.erase(sessions_.find(session.name));
   session_count_.set(sessions_.size());
 }
@@ -393,6 +377,7 @@ void SessionTable::end_largest_session() {
 
 void SessionTable::run_timers() {
   expire_sessions();
+  statuses_.run_timers(get_output_delay());
   if (!resume_deadlines_.empty()) {
     context_.request_timer(resume_deadlines_.front().first);
   }

@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "gateway/day/status_board.h"
 #include "gateway/session/connection_table.h"
+#include "gateway/session/status_publisher.h"
 #include "wire/session_summary.h"
 
 namespace kestrel::gateway {
@@ -40,10 +40,9 @@ class SessionTable {
   /// Ends the sessions of a disabled login, and reports the market's close and open.
   void on_credential_changed(const StreamEvent& event);
   void on_market_changed(const StreamEvent& event);
-  /// Reports the change of an instrument's status, to the sessions that have asked for it.
-  void on_reference_event(const StreamEvent& event);
-  /// Sends the current statuses, and from then on each change.
-  void enable_status_reports(Session& session);
+  // See StatusPublisher.
+  void on_reference_event(const StreamEvent& event) { statuses_.on_reference_event(event); }
+  void enable_status_reports(Session& session) { statuses_.add_subscriber(session); }
   /// The reference events that follow are the newest of a skipped range.
   void on_stream_reset() { rejoin_sequence_ = context_.stream.get_applied_sequence(); }
 
@@ -83,7 +82,6 @@ class SessionTable {
   ServerContext& context_;
   const ClockReading& now_ = context_.now;
   ConnectionTable& connections_;
-  StatusBoard statuses_{context_.stream.get_reference_data()};
   bool is_draining_ = false;
   bool is_isolated_ = false;
   MonotonicTime memory_check_time_;
@@ -95,14 +93,14 @@ class SessionTable {
   WorkList<Session, DirtyTag> dirty_sessions_;
   WorkList<Connection, LogoutTag> pending_logouts_;
   std::map<soup::SessionName, Session> sessions_;
-  // An action can have an event for each login or instrument, so neither may visit `sessions_`.
+  // An action can have an event for each login, so none may visit `sessions_`.
   std::map<std::pair<Username, soup::SessionName>, Session*> sessions_by_login_;
-  std::map<soup::SessionName, Session*> status_subscribers_;
   std::deque<std::pair<MonotonicTime, soup::SessionName>> resume_deadlines_;
   Metric& session_count_;
   Metric& resume_count_;
   Metric& slow_reader_count_;
   Metric& notification_count_;
+  StatusPublisher statuses_{context_, notification_count_};
   RejectLog rejects_;
 };
 
