@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_network.h"
@@ -80,6 +81,22 @@ TEST_F(RelayTest, ServesWhileOneReplicaOfEachGroupReachesNoPeer) {
     });
     repair_links();
   }
+}
+
+/// Expected to fail: seed-153810 in journal/bugs.
+TEST_F(RelayTest, KnownBugServesPromptlyAfterASlowPeriod) {
+  const NodeId leader = network_.find_leader(kEngine);
+  network_.filter = [](NodeId /*source*/, const RecordedDatagram& datagram) {
+    return std::vector<Duration>{datagram.destination == kGateway ? 90ms : 0ms};
+  };
+  network_.run_for(1s);
+  network_.filter = [=](NodeId source, const RecordedDatagram& datagram) {
+    return std::vector<Duration>(source == kGateway && datagram.destination == leader ? 0 : 1);
+  };
+  gateway_.channel->send_message(AcquireRequest{.account_id = AccountId{1}});
+  network_.run_for(4 * kProbeInterval);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway_.replies.size(), 1U), "gateway_.replies.size()");
+  EXPECT_TRUE(network_.run_until([&] { return gateway_.replies.size() == 1; }, 1s));
 }
 
 TEST_F(RelayTest, NamesTheFaultyLinkUntilItIsRepaired) {

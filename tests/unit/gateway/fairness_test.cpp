@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -32,6 +34,31 @@ TEST_F(FairnessTest, StalledEngineDoesNotKeepASessionFromTheOthers) {
   EXPECT_THAT(client.execute_requests(make_buy(1001, 1, 100, kEngine1Symbol)),
               ElementsAre("accepted 1001 1"));
   EXPECT_FALSE(client.get_socket().is_paused);
+}
+
+/// Expected to fail: plain-overload in journal/bugs.
+TEST_F(FairnessTest, KnownBugCancelPassesTheUnreadOrdersOfAPlainClient) {
+  constexpr std::uint32_t kUnreadOrderCount = 100'000;
+  constexpr std::uint32_t kReadSize = 100;
+  TestClient client = start_session("LARGE");
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  Packets packets;
+  std::uint32_t read_count = 0;
+  for (int round = 0; round < 10; ++round) {  // Engine 0 answers every 10 ms.
+    get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+    for (; read_count < kUnreadOrderCount && !client.get_socket().is_paused;
+         read_count += kReadSize) {
+      send_orders(client, 2 + read_count, kReadSize);
+    }
+    if (read_count == kUnreadOrderCount) {
+      client.send_requests(make_cancel(1));
+    }
+    get_cluster().run_for(8ms);
+    get_cluster().set_delay_filter({});
+    std::ranges::copy(client.receive_packets(2ms), std::back_inserter(packets));
+  }
+  ASSERT_THAT(packets, testing::Contains("accepted 2 1"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, testing::Contains("canceled 1 1 U")), "canceled");
 }
 
 TEST_F(FairnessTest, BacklogRefusesOnlyTheSessionThatCausedIt) {
