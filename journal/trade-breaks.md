@@ -23,15 +23,16 @@ Only the chosen design was built. The others lost by these arguments.
 ## Net exposure and credit
 
 A gateway could correct its counters from `BrokenExecution`, but a break of an earlier generation, a takeover between steps 3 and 4,
-and a day roll each need a case of their own. Instead the owner of a net or position-limited account takes a new epoch, as after a mode
-switch, and the fences return the counters. Its orders wait for that round trip. A gross account only applies the event.
+and a day roll each need a case of their own. In 0.4.0 the owner of a net or position-limited account took a new epoch instead, which
+[needed every engine](bugs/renewal-needs-every-engine.md). Now it repeats the engine's arithmetic at the stream event of step 4, which is the control's own
+sequence. It skips a break whose number its fence reply covers. An account that is not active yet still takes a new epoch.
 
 The account's retained credit rises by the value, until the engines have reported its use. `models/credit.pml` checks both modes:
 
 | Scenario | States | Mutants that it rejects |
 |---|---|---|
 | `BREAK_GROSS` | 340,191 | The credit returns twice |
-| `BREAK_NET` | 3,081,239 | The break is no control; no new fence; nothing is retained |
+| `BREAK_NET` | 2,184,377 | The break is no control; the counters stay; a fenced break counts again; nothing is retained |
 
 ## Cursors
 

@@ -40,9 +40,10 @@
 #define MOVE_IGNORES_CONTROL 10
 #define MOVE_FITS_ONE_SIDE 11
 #define BREAK_IS_NO_CONTROL 12
-#define BREAK_WITHOUT_FENCE 13
+#define BREAK_KEEPS_COUNTERS 13
 #define BREAK_RETAINS_NOTHING 14
 #define BREAK_RETURNS_CREDIT_TWICE 15
+#define BREAK_IGNORES_FENCE 16
 
 #define BALANCE 2 /* Also the firm's limit. */
 #define MAX_PRICE 2
@@ -70,6 +71,7 @@ typedef Engine {
   byte resting_counts[2 * MAX_PRICE]; /* By side, then by price. */
   bit trade_side;
   byte trade_value; /* Of the newest execution, in a scenario with breaks. */
+  bit has_break;
 }
 
 /* The gateway. */
@@ -79,6 +81,7 @@ short gross;
 bit is_unfenced[2];
 bit reserved_move;
 bit has_taken_over;
+bit is_break_fenced; /* A fence reply counts the break, as its match number shows. */
 byte order_count;
 
 Engine engines[2];
@@ -189,7 +192,10 @@ inline receive_event() {
   reserved_move = reserved_move && kind != MOVE;
   if
   :: (view.is_net && !first && MUTANT != SWITCH_WITHOUT_FENCE) -> fence_engines()
-  :: kind == BREAK && view.is_net && MUTANT != BREAK_WITHOUT_FENCE -> fence_engines()
+  :: kind == BREAK && view.is_net && MUTANT != BREAK_KEEPS_COUNTERS &&
+     (!is_break_fenced || MUTANT == BREAK_IGNORES_FENCE) ->
+     counters[broken_side] = counters[broken_side] - broken_value;
+     counters[1 - broken_side] = counters[1 - broken_side] + broken_value
   :: kind == OPEN && MUTANT == ZERO_COUNTERS_AT_ROLL -> counters[BUY] = 0; counters[SELL] = 0
   :: else
   fi
@@ -243,6 +249,7 @@ inline break_trade() {
   action_count++;
   broken_side = engine.trade_side;
   broken_value = engine.trade_value;
+  engine.has_break = true;
   engine.counters[broken_side] = engine.counters[broken_side] - broken_value;
   engine.counters[1 - broken_side] = engine.counters[1 - broken_side] + broken_value;
   true_filled[broken_side] = true_filled[broken_side] - broken_value;
@@ -311,7 +318,9 @@ end:
        d_step {
          requests[id] ? kind, side, price, reserve_price, version;
          if
-         :: kind == FENCE -> responses[id] ! FENCE, engine.counters[BUY], engine.counters[SELL], engine.gross
+         :: kind == FENCE ->
+            is_break_fenced = is_break_fenced || engine.has_break;
+            responses[id] ! FENCE, engine.counters[BUY], engine.counters[SELL], engine.gross
          :: else -> apply_order(choice)
          fi;
          choice = 0 } }

@@ -374,8 +374,12 @@ void Gateway::on_control_event(const StreamEvent& event) {
   apply_account_event(event);
   if (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled) {
     ownership_.on_epoch_event(*account, event);
-  } else if (event.type == EventType::kTradeBroken ? account->may_count_by_side()
-                                                   : was_gross && account->get_ledger().is_net()) {
+  } else if (event.type == EventType::kTradeBroken &&
+             account->get_state() == AccountState::kActive) {
+    account->apply_break(event.get_body<TradeBreak>());
+    accounts_.mark_changed(*account);
+  } else if (event.type == EventType::kTradeBroken ||
+             (was_gross && account->get_ledger().is_net())) {
     ownership_.reacquire_account(*account);  // The fence replies have each side's counter.
   }
 }

@@ -461,7 +461,7 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTi
     if (position_check_) {
       position_check_->add_fence_reply(engine_id, reply);
     }
-    ownership_.mark_fenced(engine_id);
+    ownership_.mark_fenced(engine_id, reply);
     activate_if_complete();
   }
 }
@@ -543,6 +543,16 @@ bool Account::apply_limits_event(const StreamEvent& event) {
     risk_.apply_message_rate(get_context().now.monotonic);
   }
   return is_applied;
+}
+
+void Account::apply_break(const TradeBreak& execution) {
+  if (ownership_.precedes_fence(execution.break_number)) {
+    return;
+  }
+  risk_.apply_break(execution);
+  if (has_position_check_ && !orders_.is_ahead_of_stream()) {
+    position_check_->remove_execution(execution);
+  }
 }
 
 void Account::on_ledger_loaded(const AccountLedger& ledger) {

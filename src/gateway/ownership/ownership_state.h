@@ -46,8 +46,15 @@ class OwnershipState {
   /// gateway's clock.
   MonotonicTime add_first_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
   /// `engine_id` has replied to the fence of the current epoch.
-  void mark_fenced(EngineId engine_id) {
+  void mark_fenced(EngineId engine_id, const FenceReply& reply) {
     takeover_->unfenced_engines.reset(to_underlying(engine_id));
+    takeover_->fenced_match_numbers[to_underlying(engine_id)] = reply.last_match_number;
+  }
+  /// Returns whether the current epoch's fence reply counts that match or break. The state is
+  /// kActive.
+  [[nodiscard]] bool precedes_fence(MatchNumber match_number) const {
+    return match_number <=
+           takeover_->fenced_match_numbers.at(to_underlying(get_engine_id(match_number)));
   }
   void add_paged_reply(EngineId engine_id, const PagedReply& reply) {
     takeover_->paged_replies[engine_id] = reply;
@@ -148,6 +155,8 @@ class OwnershipState {
     EngineSet unfenced_engines;
     EngineSet unrestated_engines = context.get_all_engines();
     std::vector<FenceReply> first_replies = std::vector<FenceReply>(context.engines.size());
+    std::vector<MatchNumber> fenced_match_numbers =
+        std::vector<MatchNumber>(context.engines.size());
     std::map<EngineId, PagedReply> paged_replies;
     KillFence kill_fence;
   };

@@ -10,7 +10,7 @@ namespace kestrel {
 /// The counters of FenceReply for one account under one epoch, summed over the engines.
 ///
 /// Approvals raise them, and engine responses only lower them, so lag can only overstate a side's
-/// exposure. The day's trade reports are not read. See journal/net-limits.md.
+/// exposure. The day's trade reports are not read, only its breaks. See journal/net-limits.md.
 class NetExposure {
  public:
   void add_fence_reply(const FenceReply& reply) {
@@ -30,6 +30,12 @@ class NetExposure {
       counters_[0] -= response.released - released;  // The surplus of the sell that caused it.
     }
     counters_[is_buy] -= released;
+  }
+
+  /// A break is a control, so its stream event may raise a counter.
+  void apply_break(bool is_buy, Money value) {
+    counters_[is_buy] -= value;
+    counters_[!is_buy] += value;
   }
 
   /// Returns the side's open orders plus its fills of the day, less the other side's. Valid once

@@ -25,9 +25,12 @@ class PositionCheck {
 
   /// `response` is a kExecuted of today that follows its engine's fence reply.
   void add_execution(const OrderResponse& response) {
-    Counts& counts = counts_[response.instrument_id];
-    counts[response.is_buy] += response.quantity;
-    counts[!response.is_buy] -= response.quantity;
+    count_execution(response.instrument_id, response.is_buy, response.quantity);
+  }
+  /// Likewise, for a break.
+  void remove_execution(const TradeBreak& execution) {
+    count_execution(execution.instrument_id, is_buy(execution.side),
+                    -std::int64_t{execution.quantity});
   }
   /// Both ignore null.
   void add_open_order(const Order* order) { count_open_order(order, 1); }
@@ -47,6 +50,11 @@ class PositionCheck {
  private:
   using Counts = std::array<std::int64_t, 2>;  // For sells, and for buys.
 
+  void count_execution(InstrumentId instrument_id, bool is_buy, std::int64_t quantity) {
+    Counts& counts = counts_[instrument_id];
+    counts[is_buy] += quantity;
+    counts[!is_buy] -= quantity;
+  }
   void count_open_order(const Order* order, std::int64_t sign) {
     if (order != nullptr) {
       counts_[order->instrument_id][is_buy(order->side)] += sign * order->open_quantity;

@@ -10,6 +10,7 @@
 #include "gateway/risk/reservation.h"
 #include "gateway/scheduling/rate_limiter.h"
 #include "stream/account_ledger.h"
+#include "wire/trade_break.h"
 
 namespace kestrel::gateway {
 
@@ -89,6 +90,10 @@ class RiskCheck {
   void release_amount(Money amount) { exposure_.release(amount); }
   /// An account that is active in gross mode skips this, so a switch to net mode needs a new epoch.
   void apply_to_sides(const EngineResponse& response);
+  /// `execution` was broken after its engine's fence reply.
+  void apply_break(const TradeBreak& execution) {
+    net_exposure_.apply_break(is_buy(execution.side), execution.get_value());
+  }
 
   /// Returns false, and reserves nothing, unless `withdrawal` fits ahead of the held requests.
   [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal, const OrderTracker& orders);

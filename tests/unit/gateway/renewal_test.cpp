@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/gateway_fixture.h"
 #include "wire/trade_break.h"
 
@@ -5,6 +7,10 @@ namespace kestrel::gateway {
 namespace {
 
 enum class DeskAction : std::uint8_t { kBreakTrade, kSetNetMode, kSetPositionLimit };
+
+bool select_engine_1(NodeId source, NodeId /*destination*/, MessageKind /*kind*/) {
+  return source.role == Role::kEngine && source.index == 1;
+}
 
 /// Each action changes the counters that the owner of a logged-in account needs.
 class RenewalTest : public GatewayTest, public testing::WithParamInterface<DeskAction> {
@@ -73,6 +79,54 @@ TEST_P(RenewalTest, NeedsNoAccountService) {
   expect_exact_limit(client);
 }
 
+class BreakTest : public RenewalTest {};
+
+TEST_P(BreakTest, NeedsNoOtherEngine) {
+  TestClient client = start_trading();
+  get_cluster().set_drop_filter(select_engine_1);
+  apply_action(client);
+  expect_exact_limit(client);
+}
+
+TEST_P(BreakTest, CorrectsAPositionWithoutOtherEngines) {
+  change_reference_data(EventType::kPositionLimitSet,
+                        PositionLimit{.account_id = kAccountId, .max_long = 5});
+  TestClient client = start_trading();
+  get_cluster().set_drop_filter(select_engine_1);
+  apply_action(client);
+  EXPECT_THAT(client.execute_requests(make_buy(2, 6), make_buy(3, 5)),
+              ElementsAre("rejected 2 position_limit", "accepted 3 5"));
+}
+
+TEST_P(BreakTest, ThatAFenceReplyCountsIsNotCountedAgain) {
+  TestClient earlier = start_trading();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kEngine && destination.role == Role::kSequencer;
+  });
+  apply_action(earlier);
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  ASSERT_THAT(
+      client.execute_requests(ouch::AccountQuery{.is_restated = true, .reports_breaks = true}),
+      ElementsAre("login 1", "event S", "next 2"));
+  get_cluster().set_delay_filter({});
+  client.receive_packets(100ms);
+  expect_exact_limit(client);
+}
+
+class FirstCounterTest : public RenewalTest {};
+
+/// Expected to fail: renewal-needs-every-engine in journal/bugs.
+TEST_P(FirstCounterTest, KnownBugNeedsNoOtherEngine) {
+  TestClient client = start_trading();
+  get_cluster().set_drop_filter(select_engine_1);
+  apply_action(client);
+  const Packets packets = client.execute_requests(make_buy(2, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 2 1")), "Actual: {}");
+}
+
+INSTANTIATE_TEST_SUITE_P(, BreakTest, testing::Values(DeskAction::kBreakTrade));
+INSTANTIATE_TEST_SUITE_P(, FirstCounterTest,
+                         testing::Values(DeskAction::kSetNetMode, DeskAction::kSetPositionLimit));
 INSTANTIATE_TEST_SUITE_P(, RenewalTest,
                          testing::Values(DeskAction::kBreakTrade, DeskAction::kSetNetMode,
                                          DeskAction::kSetPositionLimit));
