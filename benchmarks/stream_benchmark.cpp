@@ -8,7 +8,7 @@
 #include <ctime>
 #include <random>
 
-#include "accounts/ledger_table.h"
+#include "accounts/position_cache.h"
 #include "channel/service_machine.h"
 #include "sequencer/sequencer.h"
 #include "stream/client/stream_subscriber.h"
@@ -45,7 +45,7 @@ class NullListener final : public StreamListener {
                          Sequence) override {}
 };
 
-/// Trade reports of Zipf-distributed accounts, 1,667 to a gateway.
+/// Trade reports of Zipf-distributed accounts, 1,667 to a gateway, and of 600 instruments.
 class Workload {
  public:
   explicit Workload(std::uint32_t gateway_count)
@@ -81,8 +81,11 @@ class Workload {
   StreamEvent make_report() {
     const double exponent = std::uniform_real_distribution{}(random_);
     const auto id = static_cast<std::uint32_t>(std::pow(chain_heads_.size(), exponent)) - 1;
-    StreamEvent event = make_event(EventType::kTradeReport, AccountId{id},
-                                   TradeReport{.quantity = 1, .price = Price{1}});
+    const auto instrument_id =
+        static_cast<InstrumentId>(std::pow(600, std::uniform_real_distribution{}(random_)));
+    StreamEvent event =
+        make_event(EventType::kTradeReport, AccountId{id},
+                   TradeReport{.quantity = 1, .price = Price{1}, .instrument_id = instrument_id});
     last_sequence_ = last_sequence_ + 1;
     event.sequence = last_sequence_;
     event.previous_sequence = std::exchange(chain_heads_[id], last_sequence_);
@@ -134,14 +137,33 @@ BENCHMARK(receive_at_gateway)->UseManualTime()->Iterations(kBatchCount);
 
 void apply_at_account_service(benchmark::State& state) {
   Workload workload(state.range(0));
-  LedgerTable table{workload.make_context({}).genesis};
+  const NodeContext context = workload.make_context(make_account_service_node(0));
+  LedgerTable table{context.genesis};
+  ReplicaSelector selector{context.node_id};
+  PositionCache positions{context, table, selector};
+  ByteBuffer subscription;
+  append_value(subscription, PositionSubscription{.is_list_end = true});
+  for (const GenesisAccount& account : context.genesis.accounts) {
+    if (99 - to_underlying(account.id) % 100 < state.range(1)) {
+      append_value(subscription, account.id);
+    }
+  }
+  const bool is_handled = positions.on_datagram(
+      {make_gateway_node(GatewayId{0}), MessageKind::kPositionSubscription, subscription}, {});
+  KESTREL_ASSERT(is_handled, "the subscription was ignored");
+  while (!positions.is_idle()) {
+    positions.on_poll({}, {});
+  }
   workload.run_batches(
-      state, [](EventSpan) {}, [&](EventSpan events) { table.apply_events(events); });
+      state, [](EventSpan) {},
+      [&](EventSpan events) {
+        table.apply_events(events);
+        positions.apply_events(events);
+      });
 }
 BENCHMARK(apply_at_account_service)
-    ->ArgName("gateways")
-    ->Arg(24)
-    ->Arg(240)
+    ->ArgNames({"gateways", "limited_percent"})
+    ->ArgsProduct({{24, 240}, {0, 10, 100}})
     ->UseManualTime()
     ->Iterations(kBatchCount);
 

@@ -30,8 +30,8 @@ On four shared CPUs, the `small` profile:
 | A session's first position query; the next | 0.16 s; 0.14 ms | 1.9 s; 0.15 ms |
 | The first order under a new limit | 0.12 s | 1.6 s |
 
-The last row is also what a takeover adds for such an account, and its other orders wait behind that one. If that matters, the journal's
-index should sum positions, as it sums balances.
+The last row is also what a takeover adds for such an account, and its other orders wait behind that one. It did matter, so a login
+now starts from a [snapshot](position-snapshots.md).
 
 The first version kept limits and positions in `std::map`s, and read the fence replies for every order. A request then took 990 to
 1,490 ns, against 520 to 760 ns without limits, on a busy host. Now the maps are flat, and the replies are read once. With position limits

@@ -20,7 +20,12 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
       disk_{disk},
       table_{context.genesis, AccountShards{context.config}.get_filter(context.node_id)},
-      receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
+      receiver_{context,
+                [this](EventSpan events, Sequence) {
+                  table_.apply_events(events);
+                  positions_.apply_events(events);
+                }},
+      positions_{context, table_, receiver_.get_fetcher().get_selector()},
       checkpoints_{disk, format_checkpoint_name(table_.get_filter()), kLedgerCheckpointVersion},
       saved_sequence_{get_base_sequence(context.genesis)},
       snapshot_count_{
@@ -46,7 +51,12 @@ void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
       on_transfer_reply(datagram, now.monotonic);
       break;
     default:
-      receiver_.on_datagram(datagram, now.monotonic);
+      if (!is_ready_ && datagram.kind == MessageKind::kPositionRequest) {
+        break;
+      }
+      if (!positions_.on_datagram(datagram, now.monotonic)) {
+        receiver_.on_datagram(datagram, now.monotonic);
+      }
   }
   if (!is_valid) {
     malformed_count_.add();
@@ -57,6 +67,12 @@ void AccountService::on_poll(ClockReading now) {
   receiver_.on_poll(now.monotonic);
   update_state(now.monotonic);
   run_transfer(now.monotonic);
+  if (ready_sequence_) {
+    positions_.request_list(now.monotonic);
+  }
+  if (is_ready_) {
+    positions_.on_poll(get_applied_sequence(), now.monotonic);
+  }
   if (now.monotonic >= other_shards_expiry_time_) {
     other_shards_.clear();
   }
@@ -74,7 +90,8 @@ void AccountService::on_poll(ClockReading now) {
 
 MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
   // The state must also notice silence and a failed checkpoint.
-  return std::clamp(transfer_ ? now : receiver_.get_next_poll_time(), now + 1ms, now + 100ms);
+  return std::clamp(transfer_ || !positions_.is_idle() ? now : receiver_.get_next_poll_time(),
+                    now + 1ms, now + 100ms);
 }
 
 void AccountService::on_stop() { save_checkpoint(); }
@@ -102,6 +119,7 @@ void AccountService::load_checkpoint() {
 
 void AccountService::install_ledgers(const LedgerCopy& copy) {
   table_.replace_ledgers(copy.ledgers);
+  positions_.clear();
   receiver_.get_fetcher().skip_through(copy.first_sequence);
   consistent_sequence_ = copy.last_sequence;
   has_initial_state_ = true;
@@ -143,7 +161,7 @@ void AccountService::update_state(MonotonicTime now) {
     context_.metrics.set_state("failed", false);
   } else if (has_disk_error_) {
     context_.metrics.set_state("degraded", false);  // It still serves snapshots.
-  } else if (!is_ready_ || has_unsaved_transfer_) {
+  } else if (!is_ready_ || has_unsaved_transfer_ || positions_.is_copying()) {
     context_.metrics.set_state("recovering", false);
   } else {
     context_.metrics.set_state(is_lagging ? "lagging" : "ready", !is_lagging);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "accounts/ledger_table.h"
+#include "accounts/position_cache.h"
 #include "core/node_context.h"
 #include "storage/checkpoint_store.h"
 #include "stream/client/ledger_transfer.h"
@@ -13,7 +14,8 @@
 
 namespace kestrel {
 
-/// Derives the ledgers of one shard's accounts from the trade stream, and serves snapshots of them.
+/// Derives the ledgers of one shard's accounts from the trade stream, and serves snapshots of them
+/// and of limited accounts' positions.
 class AccountService final : public Node {
  public:
   /// Loads the newest intact checkpoint, if there is one.
@@ -52,6 +54,7 @@ class AccountService final : public Node {
   Disk& disk_;
   LedgerTable table_;
   StreamReceiver receiver_;
+  PositionCache positions_;
   CheckpointStore checkpoints_;
   LoadScale load_;
   /// Reused, because page faults would take longer than the copy.

@@ -276,7 +276,7 @@ void Gateway::load_positions(Account& account) {
   }
   if (gateway::DayPositions* const positions = account.find_positions();
       positions != nullptr && positions->get_state() == gateway::DayPositions::State::kUnloaded) {
-    positions->start_load(stream_, node_.genesis, account.get_ledger(),
+    positions->start_load(stream_, account.get_ledger(),
                           [this, &account] { accounts_.mark_changed(account); });
   }
 }

@@ -17,6 +17,14 @@ struct Position {
 
   bool operator==(const Position&) const = default;
 
+  /// `event` is a trade report or a break.
+  void add_execution(const StreamEvent& event) {
+    const auto report = event.get_body<TradeReport>();
+    auto& quantity = is_buy(report.side) ? bought_quantity : sold_quantity;
+    quantity = event.type == EventType::kTradeBroken ? quantity - report.quantity
+                                                     : quantity + report.quantity;
+  }
+
   /// Is negative for a short position.
   [[nodiscard]] std::int64_t get_net_quantity() const {
     return static_cast<std::int64_t>(bought_quantity - sold_quantity);
@@ -30,11 +38,7 @@ class PositionTable {
     if (event.type == EventType::kFilledReset) {
       positions_.clear();
     } else if (is_execution(event)) {
-      const auto report = event.get_body<TradeReport>();
-      Position& position = positions_[report.instrument_id];
-      auto& quantity = is_buy(report.side) ? position.bought_quantity : position.sold_quantity;
-      quantity = event.type == EventType::kTradeBroken ? quantity - report.quantity
-                                                       : quantity + report.quantity;
+      positions_[event.get_body<TradeReport>().instrument_id].add_execution(event);
     }
   }
 

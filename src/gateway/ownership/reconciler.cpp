@@ -41,6 +41,9 @@ void Reconciler::start_comparisons(Duration period) {
     if (const Account* const account = slots[--remaining_slot_count_].get(); is_active(account)) {
       stream_.try_load_ledger(account->get_id());
       comparison_deadlines_.emplace_back(now + kComparisonTimeout, account->get_id());
+      if (const DayPositions* const positions = account->find_positions()) {
+        positions->renew_subscription();
+      }
     }
   }
 }

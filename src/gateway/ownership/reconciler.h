@@ -8,7 +8,7 @@
 namespace kestrel::gateway {
 
 /// Compares the ledgers with the account service in the background (P3). Any mismatch logs the
-/// account in again.
+/// account in again. It also repeats the subscriptions of positions, which a service can lose.
 class Reconciler {
  public:
   Reconciler(const AccountContext& context, const AccountTable& accounts, StreamSubscriber& stream,

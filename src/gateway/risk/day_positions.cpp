@@ -5,37 +5,63 @@
 #include <utility>
 
 namespace kestrel::gateway {
+namespace {
 
-DayPositions::~DayPositions() {
-  if (state_ == State::kLoading) {
-    stream_->cancel_account_query(query_id_);
-  }
+std::size_t get_engine_index(const StreamEvent& execution) {
+  return to_underlying(get_engine_id(execution.get_body<TradeReport>().match_number));
 }
 
-void DayPositions::start_load(StreamSubscriber& stream, const Genesis& genesis,
-                              const AccountLedger& ledger, std::function<void()> on_completion) {
+}  // namespace
+
+void DayPositions::start_load(StreamSubscriber& stream, const AccountLedger& ledger,
+                              std::function<void()> on_completion) {
+  const PositionSources sources = stream.request_position_sources();
   state_ = State::kLoading;
   stream_ = &stream;
   account_id_ = ledger.account_id;
-  generation_ = genesis.generation;
+  generation_ = sources.genesis.generation;
   on_completion_ = std::move(on_completion);
-  if (ledger.may_have_traded_today()) {
-    unread_ranges_ = split_by_generation(
-        {stream.get_trading_day().start_sequence.value_or(Sequence{}),
-         std::max(ledger.last_sequence, get_generation_range(generation_).after)},
-        genesis);
+  if (is_limited_ && ledger.may_have_traded_today()) {
+    walk_id_ = sources.walker.start_walk(
+        account_id_, {Sequence{}, ledger.last_sequence},
+        [this](const StreamEvent& event) { return on_walked_event(event); },
+        [this](bool is_complete) {
+          walk_id_.reset();
+          has_walk_failed_ = !is_complete;
+          finish_load_if_complete();
+        });
   }
-  load_next_page();
+  tracker_.start_load(sources, ledger, stream.get_trading_day().start_sequence.value_or(Sequence{}),
+                      /*may_have_snapshot=*/is_limited_, [this] { finish_load_if_complete(); });
 }
 
 void DayPositions::on_live_event(const StreamEvent& event) {
-  if (state_ == State::kUnavailable && event.type == EventType::kFilledReset) {
-    state_ = State::kLoaded;
+  if (state_ == State::kUnloaded) {
+    return;
   }
-  if (state_ == State::kLoaded) {
-    apply_event(event);
-  } else if (state_ == State::kLoading) {
-    later_events_.push_back(event);
+  if (event.type == EventType::kFilledReset) [[unlikely]] {
+    cancel_walk();
+    has_walk_failed_ = false;
+    fenced_totals_ = {};
+    std::ranges::fill(fenced_counts_, 0);
+    state_ = State::kLoading;
+  } else if (!fence_replies_.empty() && is_execution(event)) [[unlikely]] {
+    if (state_ == State::kLoading && !precedes_fence(event)) {
+      fenced_totals_.subtract_execution(event, generation_);
+    } else if (state_ == State::kLoaded && precedes_fence(event)) {
+      fenced_totals_.add_execution(event, generation_);
+      ++fenced_counts_[get_engine_index(event)];
+    }
+  }
+  tracker_.on_live_event(event);
+  if (state_ == State::kLoading) [[unlikely]] {
+    finish_load_if_complete();
+  }
+}
+
+void DayPositions::renew_subscription() const {
+  if (is_limited_ && state_ == State::kLoaded) {
+    stream_->subscribe_positions(account_id_);
   }
 }
 
@@ -57,57 +83,42 @@ std::optional<Position> DayPositions::find_fenced_position(const Instrument& ins
       fence_replies_.clear();
     }
   }
-  return fenced_positions_.get_position(instrument.id);
+  return fenced_totals_.get_position(instrument.id);
 }
 
-void DayPositions::load_next_page() {
-  if (unread_ranges_.empty()) {
-    return finish_load(State::kLoaded);
-  }
-  query_id_ =
-      stream_->start_account_query({unread_ranges_.front(), account_id_, AccountQuery::kEvents},
-                                   [this](const AccountPage& page) { on_page(page); });
+bool DayPositions::precedes_fence(const StreamEvent& event) const {
+  return event.get_body<TradeReport>().match_number <=
+         fence_replies_.at(get_engine_index(event)).last_match_number;
 }
 
-void DayPositions::on_page(const AccountPage& page) {
-  if (page.is_trimmed) {
-    return finish_load(State::kUnavailable);
+bool DayPositions::on_walked_event(const StreamEvent& event) {
+  if (is_execution(event) && !precedes_fence(event)) {
+    fenced_totals_.subtract_execution(event, generation_);
   }
-  for (const StreamEvent& event : page.events) {
-    apply_event(event);
-  }
-  unread_ranges_.front() = page.unread_range;
-  if (page.unread_range.is_empty()) {
-    unread_ranges_.pop_front();
-  }
-  load_next_page();
+  return event.type != EventType::kEpochGranted && event.type != EventType::kFilledReset;
 }
 
-void DayPositions::finish_load(State state) {
-  state_ = state;
-  for (const StreamEvent& event : std::exchange(later_events_, {})) {
-    on_live_event(event);
+void DayPositions::cancel_walk() {
+  if (const auto walk_id = std::exchange(walk_id_, std::nullopt)) {
+    stream_->request_position_sources().walker.cancel_walk(*walk_id);
   }
-  on_completion_();
 }
 
-void DayPositions::apply_event(const StreamEvent& event) {
-  positions_.apply_event(event);
-  if (event.type == EventType::kFilledReset) {
-    fenced_positions_ = {};
-    std::ranges::fill(fenced_counts_, 0);
-  }
-  if (!is_execution(event) || fence_replies_.empty()) {
+void DayPositions::finish_load_if_complete() {
+  if (state_ != State::kLoading || walk_id_ || tracker_.get_state() == State::kLoading) {
     return;
   }
-  const MatchNumber match_number = event.get_body<TradeReport>().match_number;
-  const std::size_t index = to_underlying(get_engine_id(match_number));
-  if (get_generation(event.sequence) != generation_) {
-    fenced_positions_.apply_event(event);
-  } else if (match_number <= fence_replies_.at(index).last_match_number) {
-    fenced_positions_.apply_event(event);
-    ++fenced_counts_[index];
+  state_ = has_walk_failed_ ? State::kUnavailable : tracker_.get_state();
+  if (state_ == State::kLoaded && !fence_replies_.empty()) {
+    fenced_totals_.add_totals(tracker_.get_totals());
+    for (const PositionEntry& entry : fenced_totals_.list_entries()) {
+      if (entry.execution_count != 0) {  // An earlier generation may have had more engines.
+        fenced_counts_.at(to_underlying(entry.engine_id)) += entry.execution_count;
+      }
+    }
   }
+  renew_subscription();
+  on_completion_();
 }
 
 }  // namespace kestrel::gateway

@@ -12,6 +12,7 @@ constexpr std::uint64_t kMaxLagMultiple = 5;
 
 StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& listener)
     : listener_{listener},
+      genesis_{context.genesis},
       gateway_id_{context.node_id.index},
       engine_count_{
           std::max<std::size_t>(context.config.engine_count, context.genesis.engine_count)},
@@ -26,6 +27,7 @@ StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& l
       reference_loader_{context, receiver_.get_fetcher().get_selector()},
       walker_{context, retention_, receiver_.get_fetcher().get_selector()},
       account_fetcher_{context, receiver_.get_fetcher().get_selector()},
+      position_fetcher_{context},
       ledger_loader_{context, partition_, walker_, listener},
       execution_loader_{context.genesis, partition_,       trading_day_,
                         walker_,         account_fetcher_, listener},
@@ -45,6 +47,9 @@ void StreamSubscriber::on_datagram(const Datagram& datagram, MonotonicTime now) 
       break;
     case MessageKind::kSnapshotReply:
       ledger_loader_.on_reply(datagram, now);
+      break;
+    case MessageKind::kPositionReply:
+      position_fetcher_.on_reply(datagram, now);
       break;
     case MessageKind::kHistoryReply:
       walker_.on_reply(datagram, now);
@@ -75,6 +80,7 @@ void StreamSubscriber::run_poll(MonotonicTime now) {
   if (is_ready_) {  // The first join reports no reset, so no ledger may precede it.
     ledger_loader_.on_poll(now);
     execution_loader_.on_poll(now);
+    position_fetcher_.on_poll(now);
     walker_.on_poll(now);
     account_fetcher_.on_poll(now);
   }
@@ -84,7 +90,7 @@ void StreamSubscriber::run_poll(MonotonicTime now) {
 bool StreamSubscriber::is_idle() const {
   return !reference_loader_.is_loading() && ledger_loader_.is_idle() && walker_.is_idle() &&
          !walker_.has_deferred_work() && execution_loader_.is_idle() &&
-         account_fetcher_.is_idle() && barrier_client_.is_idle();
+         account_fetcher_.is_idle() && position_fetcher_.is_idle() && barrier_client_.is_idle();
 }
 
 void StreamSubscriber::apply_reference_event(const StreamEvent& event) {
