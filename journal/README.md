@@ -14,6 +14,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Holds for an account at its limit](holds.md)
 - [Net limits and set balances](net-limits.md)
 - [Positions and position limits](positions.md)
+- [Position snapshots](position-snapshots.md)
 - [Firms](firms.md)
 - [Operators](operators.md)
 - [Bulk changes](bulk-changes.md)
