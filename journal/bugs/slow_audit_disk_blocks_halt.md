@@ -10,7 +10,8 @@ admin nodes share that disk.
 Cause: Only a kill's request carried its audit row to the sequencer. Every other action waited for the row's sync before
 it was sent.
 
-Fix: Every control carries its row: kills, halts, suspensions, mass cancels, restrictions, balances, bands and limits.
+Fix: Every control carries its row: kills, halts, suspensions, mass cancels, restrictions, balances, bands and limits. A model tester showed that this first list lacked
+some of the manual's controls, so it now also has modes, logins, breaks, both ends of a day and an operator's revocation.
 
 Test: `test_controls_need_no_audit_disk_and_their_records_outlive_the_admin_nodes`.
 

@@ -198,12 +198,13 @@ def test_audit_record_is_on_two_nodes_before_each_answer(cluster, desk):
     assert "account kill" in wait_until(kill_and_list_warnings, "the warning")[0]
 
 
-def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
+def test_kill_but_no_deposit_works_without_an_audit_disk(cluster, desk):
     for node in cluster.get_nodes("admin"):
         wait_until((node.data_directory / "reserved-space").exists)
         shutil.rmtree(node.data_directory)
-    status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/day/end",
-                                                         '{"day_number": 1}')
+    body = json.dumps({"account_id": 1, "amount": "1", "request_id": "deposit-1"})
+    status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/account/deposit",
+                                                         body)
     assert status == 503 and "cannot record the action" in text
     assert desk.fetch_json("account kill 1")["sequence"] == 2  # That of its confirmation.
     cluster.nodes["admin-0"].wait_for_log_message("cannot record {")

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from kestrel_client import Accepted, Canceled, RejectReason
-from support.cluster import kill_nodes
+from support.cluster import kill_nodes, run_kestrel
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.waiting import wait_until
@@ -95,7 +95,30 @@ def test_controls_need_no_audit_disk_and_their_records_outlive_the_admin_nodes(c
     session.expect_order_reject(RejectReason.HALTED)
     status, text = admins[0].send_request("POST", "/api/v1/market/resume", "{}")
     assert status == 503 and "cannot record the action" in text
+    commands = ["account set-mode 2 net", "login update U00002 --enabled false",
+                "day end --current"]
+    for command in commands:
+        desk.run_command(command)
     kill_nodes(admins)
     cluster.start_nodes()
     assert [(record["action"], record["outcome"]) for record in desk.fetch_audit_records()] == [
-        ("account set-limits", "applied"), ("market halt", "applied")]
+        (action, "applied") for action in
+        ["account set-limits", "market halt", "account set-mode", "login update", "day end"]]
+
+
+def test_operators_control_reaches_the_log_before_its_reads_are_answered(cluster, desk):
+    """That entry makes the sequencer stop trading if an import delays it."""
+    operator = desk.create_operator("anna", "risk")
+    operator.run_command("day show")  # The admin node learns of the token.
+    leader = cluster.find_leader("sequencer")
+
+    def count_readings():
+        return run_kestrel("journal", "log", leader.data_directory).stdout.count("type=action_time")
+
+    desk.run_command("account deposit 1 1")  # Syncs the log with the earlier readings.
+    reading_count = count_readings()
+    cluster.set_fault_rules("sequencer", {"kinds": ["barrier_request"], "drop": 1})
+    command = operator.start_command("market halt")
+    wait_until(lambda: count_readings() > reading_count, "a reading of the action clock")
+    cluster.set_fault_rules("sequencer")
+    command.communicate()

@@ -67,6 +67,14 @@ ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
   return false;
 }
 
+/// A control, or the `action time` before it, first waits for reads, which an import delays. The
+/// sequencer stops trading meanwhile only if a kill or a reading of its clock waits in its log.
+void announce_control(const Endpoint& endpoint, ClusterAccess& cluster) {
+  if (endpoint.is_control() || endpoint.group_name == "action") {
+    std::ignore = cluster.request_action_time();
+  }
+}
+
 }  // namespace
 
 bool is_issued_token(const Deployment& deployment, std::string_view token) {
@@ -78,6 +86,7 @@ bool is_issued_token(const Deployment& deployment, std::string_view token) {
 ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRequest& request,
                                       ClusterAccess& cluster) {
   if (is_admin_token(cluster.get_initial_deployment(), request.token)) {
+    announce_control(endpoint, cluster);
     return Caller{};
   }
   std::optional<Caller> caller;
@@ -88,10 +97,11 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
   };
   const auto reader = cluster.acquire_reader();
   KESTREL_RETURN_IF_ERROR(reader);
-  if (endpoint.is_kill_switch()) {
-    KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
+  KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
+  if (caller && caller->role > OperatorRole::kViewer) {
+    announce_control(endpoint, cluster);
   }
-  if (!caller) {
+  if (!caller || !endpoint.is_kill_switch()) {
     const auto sequence = (*reader)->fetch_last_sequence();
     KESTREL_RETURN_IF_ERROR(sequence);
     KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, *sequence, set_caller));

@@ -77,11 +77,25 @@ struct Endpoint {
   }
   /// A kill switch has its own threads, and waits neither for a disk nor for a slow admin node.
   [[nodiscard]] bool is_kill_switch() const { return name == "kill"; }
-  /// A control can stop orders, so it takes effect without waiting for a disk.
+  /// A control, or another action that stops orders or access. It waits for no disk.
   [[nodiscard]] bool is_control() const {
-    constexpr std::array kNames{
-        "kill",        "halt",      "suspend",   "cancel-orders", "restrict",
-        "set-balance", "set-bands", "set-limit", "set-limits",    "set-position-limit"};
+    constexpr std::array kNames{"break",
+                                "cancel-orders",
+                                "end",
+                                "halt",
+                                "kill",
+                                "restrict",
+                                "revoke",
+                                "set-balance",
+                                "set-bands",
+                                "set-limit",
+                                "set-limits",
+                                "set-mode",
+                                "set-position-limit",
+                                "start",
+                                "suspend",
+                                "unrestrict",
+                                "update"};
     return std::ranges::count(kNames, name) > 0;
   }
 };
