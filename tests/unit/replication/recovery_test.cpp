@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -72,6 +74,15 @@ TEST_F(RecoveryTest, RebootedReplicaIsBlockedUntilItsSecondPeerAnswers) {
   EXPECT_EQ(get_state(1), "blocked");
   heal_network();
   EXPECT_TRUE(run_until_healthy(2s));
+}
+
+/// Expected to fail: journal/bugs/survivor_reboot_blocks_group.md.
+TEST_F(RecoveryTest, KnownBugSurvivorRejoinsAfterARebootWhileTheThirdReplicaIsDown) {
+  kill_replica(2);
+  run_for(10s);
+  stop_replica(1);
+  start_replica(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_commit(10s)), "run_until_commit");
 }
 
 TEST_F(RecoveryTest, OldDiskUnderASurvivingMarkerDoesNotVote) {

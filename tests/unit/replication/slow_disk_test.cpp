@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -107,6 +109,16 @@ TEST_F(SlowDiskTest, OneElectionReplacesALeaderThatCrashesDuringSlowSyncs) {
   kill_with_hint(0);
   EXPECT_TRUE(run_until_commit(17s));
   EXPECT_LE(get_replica(1).get_view(), view + 2);
+}
+
+/// Expected to fail: journal/bugs/handover_to_stalled_disk_stops_orders.md.
+TEST_F(SlowDiskTest, KnownBugCommitsContinueIfTheBackupsDisksStallJustAfterTheLeaders) {
+  hosts[0].is_disk_stalled = true;
+  run_for(1s);
+  hosts[1].is_disk_stalled = true;
+  hosts[2].is_disk_stalled = true;
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_commit(2s)), "run_until_commit");
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+# survivor_reboot_blocks_group: With one replica down, a reboot of a second blocks the group
+
+Status: open
+
+Found by: a model, while testing three sites.
+
+Symptom: The rebooted replica reports `blocked`, and nothing commits until the third returns or its host is replaced. No
+data is lost.
+
+Cause: A replica without its marker cannot tell its disk from an old copy, so it votes only after both peers have
+answered.
+
+Fix: None. Spin rejects every rule that asks one peer. Two survivors could record that the third is excluded, which
+needs a new stored state and a new model, and stops the group in another double failure. See [the
+journal](../sites.md#rejoining-with-one-peer).
+
+Test: `RecoveryTest.KnownBugSurvivorRejoinsAfterARebootWhileTheThirdReplicaIsDown`, expected to fail.
+
+Cost: None.
