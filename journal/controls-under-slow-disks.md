@@ -25,11 +25,16 @@ Room does not help in `fsync` mode, with a full tmpfs, with a paused application
 |---|---|
 | The sequencer stops publishing | Also stops queries, and a backup stands in for the leader |
 | It only withholds its confirmation of the stream's end | Takes `silence_timeout`, up to 1 s. Behind an import, the last order was still accepted after 1.1 to 2.0 s |
-| **The reply also ends the gateway's confirmation** | 0.6 to 0.8 s. With a pause of only 0.1 s after the import, one limit of three let orders through before it applied, so the pause is 0.5 s |
+| **The reply also ends the gateway's confirmation** | Trading stopped after 0.6 to 1.0 s in 10 of 12 runs; the other two are below |
 | Stop during every long command | Every large import would refuse orders, although no control waits |
 | Apply controls inside an import | Its events must be consecutive, and publishing them is half of its time. A control would also invalidate its dry run |
 
 Two wrong guesses delayed this. An entry counted as applied when its command began, but a kill that waits behind an upload shares the import's last entry.
 The delay was first measured without the leader's own stalls, which on a busy host were most of it.
+
+## What remains
+
+A limit or halt is submitted only after its reading of the clock, so trading can resume in between. With a pause of 0.1 s after the import, one limit of three
+let orders through before it applied. With 0.5 s, one of three still did, on a host with six times as many runnable threads as CPUs. No kill did: it waits in the log itself.
 
 The times are from 199,000-row updates on four CPUs of a busy host.

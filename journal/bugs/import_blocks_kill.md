@@ -1,6 +1,6 @@
 # import_blocks_kill: An import delayed kills and limits while trading continued
 
-Status: fixed
+Status: fixed for kills. On an overloaded host, trading can resume briefly before a limit or halt has applied.
 
 Found by: a model, in the measurements of [imports](../bulk-changes.md).
 
