@@ -11,6 +11,7 @@ Cause: It trimmed through the source's trimmed sequence, which respects only the
 
 Fix: The standby trims only through the start of its own state's day. The statement counts a trimmed event of the current day as lost.
 
-Test: The simulator checks the standby's disk after each power loss, and catches the mutant `standby_trims_its_day`.
+Test: `test_standby_that_is_behind_keeps_the_day_that_its_source_has_trimmed`. The simulator checks the same after each power loss, but a short search
+found no seed that reaches the fault, so it has no mutant.
 
 Cost: None.

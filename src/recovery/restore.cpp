@@ -135,11 +135,16 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
 }
 
 /// The cluster may have retired the source's secrets since, which nothing here can reveal.
-Result<> restore_secrets(Deployment deployment, const fs::path& source) {
+Result<> restore_secrets(Deployment deployment, const fs::path& source, BackupSummary& summary) {
   copy_regular_file(source / kSecretsName, deployment.secrets_path);
   fs::permissions(deployment.secrets_path, kPrivateFileMode);
   KESTREL_RETURN_IF_ERROR(read_secrets(deployment));
   reset_access_secrets(deployment);
+  if (list_password_keys(deployment).size() > 1) {
+    summary.warnings.emplace_back(
+        "secrets.toml has an unfinished rotation of password_key; if the cluster had finished it, "
+        "do that with `kestrel cluster rotate-secret` before `market resume`");
+  }
   return write_secrets(std::move(deployment));
 }
 
@@ -226,7 +231,10 @@ Result<StagedRestore> stage_restore(const RestorePlan& plan, const fs::path& sou
   for (const fs::path& path : {deployment.secrets_path, deployment.genesis_path}) {
     KESTREL_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
   }
-  KESTREL_RETURN_IF_ERROR(restore_secrets(deployment, source));
+  KESTREL_RETURN_IF_ERROR(restore_secrets(deployment, source, summary));
+  // It identifies that generation's archive, if 0.4.0 wrote that.
+  copy_regular_file(source / kGenesisName,
+                    get_archive_path(deployment.genesis_path, plan.genesis.generation));
   KESTREL_RETURN_IF_ERROR(restore_tls_files(deployment, source, summary));
   copy_credentials(source, deployment.get_directory());
   KESTREL_RETURN_IF_ERROR(sync_file_system(deployment.get_directory()));

@@ -124,13 +124,19 @@ class StandbyProcess {
     while (!stop_token.stop_requested() && !progress_.promotion) {
       const std::uint64_t request_count = audit_request_count_;
       lock.unlock();
-      const Result<> copy_result = admin::copy_audit_files(deployment_, node, audit_store_);
-      const bool is_copied = record_audit_sizes() && copy_result;
-      sleep_unless_stopped(stop_token, is_copied ? kMinRequestInterval : kRetryInterval);
+      const MonotonicTime start_time = read_clocks().monotonic;
+      Result<> copy_result = admin::copy_audit_files(deployment_, node, audit_store_);
+      const Result<> result = record_audit_sizes().and_then([&] { return copy_result; });
+      sleep_unless_stopped(stop_token, result ? kMinRequestInterval : kRetryInterval);
       lock.lock();
-      is_audit_copied_[node.id] = is_copied;
-      audit_failure_gauge_.set(
-          std::ranges::any_of(is_audit_copied_ | std::views::values, std::identity{}) ? 0 : 1);
+      is_audit_copied_[node.id] = result.has_value();
+      if (result) {
+        audit_time_ = std::max(audit_time_, start_time);
+        audit_error_.reset();
+      } else if (std::ranges::none_of(is_audit_copied_ | std::views::values, std::identity{})) {
+        audit_error_ = result.error();
+      }
+      audit_failure_gauge_.set(audit_error_ ? 1 : 0);
       audit_condition_.wait_for(lock, stop_token, kAuditInterval,
                                 [&] { return audit_request_count_ != request_count; });
     }
@@ -141,7 +147,12 @@ class StandbyProcess {
     StandbyProgress progress = progress_;
     progress.state = metrics_.get_state();
     if (current_time_) {
-      progress.lag = read_clocks().monotonic - *current_time_;
+      // No action is confirmed without its audit record.
+      progress.lag = read_clocks().monotonic -
+                     (audit_error_ ? std::min(*current_time_, audit_time_) : *current_time_);
+    }
+    if (audit_error_ && progress.error_message.empty()) {
+      progress.error_message = "cannot copy the audit record: " + audit_error_->message;
     }
     return progress;
   }
@@ -342,12 +353,14 @@ class StandbyProcess {
   std::mutex audit_record_mutex_;  // Guards the next member and its file.
   AuditSizes recorded_audit_sizes_;
 
-  std::mutex mutex_;  // Guards the next five members.
+  std::mutex mutex_;  // Guards the next seven members.
   StandbyProgress progress_{.genesis_id = genesis_.id, .files = summarize_files(deployment_)};
   std::optional<MonotonicTime> current_time_;
   std::condition_variable_any audit_condition_;
   std::uint64_t audit_request_count_ = 0;
   std::map<NodeId, bool> is_audit_copied_;  // By the newest attempt at each admin node.
+  MonotonicTime audit_time_ = start_time_;  // At which the newest successful one began.
+  std::optional<Error> audit_error_;        // While all of them have failed.
 
   Metrics metrics_;
   Metric& sequence_gauge_ =

@@ -4,12 +4,13 @@ import shutil
 
 import pytest
 
-from kestrel_client import Executed, parse_price
-from support.cluster import kill_nodes
+from kestrel_client import Executed, format_price, parse_price
 from support.recovery import restore_backup, resume_market, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, SYMBOLS, open_session
 from support.standby import LONG_TIMEOUT
+from support.waiting import wait_until
+from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 UNCONFIRMED_EXIT_CODE = 2
 HIGH_PRICE = parse_price("108")
@@ -30,12 +31,13 @@ def fetch_phases(desk):
 def recover_from_lost_engine(cluster, command):
     """Run `command` while engine 1 lacks a quorum, start a new generation, and repeat it."""
     desk, nodes = RiskDesk(cluster), cluster.get_nodes("engine-1")[:2]
-    kill_nodes(nodes)
-    desk.run_command(f"{command} --request-id lost --timeout 3",
-                     expected_exit_code=UNCONFIRMED_EXIT_CODE)
-    cluster.run_command("down")
+    cluster.run_command("down", *(node.name for node in nodes))
     for node in nodes:
         shutil.rmtree(node.data_directory)
+    desk.run_command(f"{command} --request-id lost --timeout 3",
+                     expected_exit_code=UNCONFIRMED_EXIT_CODE)
+    cluster.run_command("down", *(name for name in cluster.nodes if "engine-1" not in name))
+    cluster.run_command("down", "--force")
     start_new_generation(cluster)
     assert desk.fetch_json(f"{command} --request-id lost")["duplicate"]
 
@@ -123,3 +125,43 @@ def test_added_engine_has_no_control_of_the_genesis_that_was_removed(start_excha
     desk.start_day()
     desk.apply_action("instrument add NEW 0.01 100 --engine 2")
     execute_match(cluster, "NEW")
+
+
+def test_break_of_an_earlier_generations_trade_ends_its_exposure(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.apply_action("account set-mode 10 net")
+    execute_match(cluster, SYMBOLS[0])
+    match_number = wait_until(desk.export_trades)[0]["match_number"]
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    assert desk.fetch_json("account show 10")["buy_exposure"] == "108.0000"
+    desk.run_command("trades break", match_number, "--reason=error")
+    assert desk.fetch_json("account show 10")["buy_exposure"] == "0.0000"
+
+
+@pytest.mark.parametrize("release, archive_name", [("cb9feb4", "closed_day.tar.xz")])
+def test_day_without_a_known_start_has_no_break(stored_cluster):  # noqa: F811
+    desk = RiskDesk(stored_cluster)
+    trade = desk.export_trades("--day-number=1")[0]
+    desk.expect_refusal("unknown_match", "trades break", trade["match_number"], "--reason=error")
+    desk.expect_refusal("not_retained", "account positions", trade["account_id"], "--sequence",
+                        trade["sequence"])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/upgrade_forgets_last_price.md")
+@pytest.mark.parametrize("release", ["1d88627"])
+def test_upgrade_from_0_3_1_keeps_the_last_price(stored_cluster):  # noqa: F811
+    desk = RiskDesk(stored_cluster)
+    last_prices = {trade["symbol"]: trade["price"] for trade in desk.export_trades()}
+    desk.end_day()
+    desk.start_day()
+    price = parse_price(last_prices[SYMBOLS[0]])
+    desk.run_command("instrument set-bands", SYMBOLS[0], format_price(price // 2),
+                     format_price(price + 10_000))
+    desk.run_command("instrument call --auction closing", SYMBOLS[0])
+    desk.run_command("instrument uncross", SYMBOLS[0])
+    closing_price = desk.fetch_json("instrument status", SYMBOLS[0])["closing_price"]
+    if parse_price(closing_price) != price:
+        pytest.fail(f"the closing price is {closing_price}, not that of the last trade")

@@ -3,6 +3,7 @@
 import pytest
 
 from kestrel_client import RejectReason, soup
+from support.cluster import run_kestrel
 from support.recovery import restore_backup, resume_market, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import open_session, send_login
@@ -78,3 +79,19 @@ def test_hold_applies_to_a_backup_of_earlier_rules_and_survives_a_new_generation
     expect_held(cluster, operator)
     resume_market(cluster)
     open_session(cluster, 1).enter_order(1)
+
+
+def test_restore_holds_and_names_a_password_key_that_may_be_retired(start_exchange, tmp_path):
+    cluster = start_exchange()
+    operator = RiskDesk(cluster).create_operator("anna", "admin")
+    for step in "add", "activate":
+        cluster.run_command("rotate-secret", "password_key", step)
+        cluster.run_command("down")
+        cluster.start_nodes()
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("down")
+    cluster.directory.rename(tmp_path / "old")
+    result = run_kestrel("cluster", "restore", cluster.directory, tmp_path / "backup")
+    assert "unfinished rotation of password_key" in result.stderr
+    cluster.start_nodes()
+    expect_held(cluster, operator)

@@ -1,10 +1,13 @@
 """Tests a standby whose files are damaged or outdated: its scrub, and what a promotion installs."""
 
+import http.server
 import itertools
 import os
 import re
 import shutil
+import struct
 import subprocess
+import threading
 
 import pytest
 
@@ -181,6 +184,37 @@ def test_standby_repairs_each_kind_of_file_while_it_follows(start_with_standby, 
     assert promoted_desk.fetch_audit_records() == records
 
 
+def test_standby_that_is_behind_keeps_the_day_that_its_source_has_trimmed(start_with_standby,
+                                                                          promote_standby):
+    reply_count = 0
+
+    class TrimmedReplica(http.server.BaseHTTPRequestHandler):
+        """Has trimmed the standby's day, and the link is lost before it sends a later entry."""
+
+        def do_POST(self):
+            nonlocal reply_count
+            self.rfile.read(int(self.headers["Content-Length"]))
+            header = struct.pack("<Q?7xQQBB6x", 10**6, True, 10**6, 0, 0, 0)  # A ReplyHeader.
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(header)))
+            self.end_headers()
+            self.wfile.write(header)
+            reply_count += 1
+
+    cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
+    fill_copy(cluster, standby)
+    trades = RiskDesk(cluster).export_trades()
+    cluster.run_command("down", "--force")
+    host, _, port = cluster.nodes["sequencer-0"].http_address.rpartition(":")
+    with http.server.HTTPServer((host, int(port)), TrimmedReplica) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            wait_until(lambda: reply_count >= 2, "a reply that the standby has applied")
+        finally:
+            server.shutdown()
+    assert RiskDesk(promote_standby(cluster, standby)[0]).export_trades() == trades
+
+
 def test_intact_copy_verifies_after_a_received_checkpoint(start_with_standby):
     cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
     standby.start_process()
@@ -212,3 +246,18 @@ def test_units_share_the_directory_of_the_generation_markers():
              for line in path.read_text().splitlines()]
     assert "ReadWritePaths=/var/tmp" in lines
     assert not any(line.startswith("PrivateTmp") for line in lines)
+
+
+def test_standby_that_cannot_copy_the_audit_record_is_not_current(start_with_standby):
+    cluster, standby = start_with_standby("standby.timeout=1s")
+    desk = RiskDesk(cluster)
+    standby.start_process()
+    standby.wait_until_current()
+    shutil.rmtree(standby.directory / "audit")
+    desk.run_command("account deposit 2 1", expected_exit_code=2)
+    standby.wait_for_state("failing")
+    result = run_kestrel("standby", "status", cluster.directory, expected_exit_code=1)
+    assert "cannot copy the audit record" in result.stderr
+    status, text = cluster.nodes["admin-0"].send_request(
+        "POST", "/api/v1/account/withdraw", '{"account_id": 1, "amount": "1", "request_id": "w"}')
+    assert status == 503 and "refused without a current standby" in text

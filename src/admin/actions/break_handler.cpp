@@ -27,14 +27,17 @@ ApiResult<bool> has_earlier_break(Call& call, const BreakOrder& order, SequenceR
   return is_broken;
 }
 
-/// Returns an order without terms if the current day has no such match.
+/// Returns an order without terms unless the current day is known to have that match.
 ApiResult<BreakOrder> fetch_break_order(Call& call, MatchNumber match_number) {
   const auto sequence = call.begin_read();
   KESTREL_RETURN_IF_ERROR(sequence);
   const auto day = call.get_cluster().fetch_trading_day(call.get_reader(), *sequence);
   KESTREL_RETURN_IF_ERROR(day);
   const Genesis& genesis = call.get_cluster().get_genesis();
-  const SequenceRange day_range{day->start_sequence.value_or(Sequence{}), *sequence};
+  if (!day->start_sequence || day->is_start_omitted()) {  // Any match may be of an earlier day.
+    return BreakOrder{.match_number = match_number};
+  }
+  const SequenceRange day_range{*day->start_sequence, *sequence};
   const std::uint8_t generation = get_generation(Sequence{to_underlying(match_number)});
   for (const SequenceRange range : split_by_generation(day_range, genesis)) {
     if (get_generation(range.last) != generation) {

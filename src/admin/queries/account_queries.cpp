@@ -206,6 +206,10 @@ ApiResult<Json> show_positions(Call& call) {
                           "sequence: {} is void, because generation {} ended before it", sequence,
                           get_generation(sequence));
   }
+  if (sequence != newest && (!day->start_sequence || day->is_start_omitted())) {
+    return make_api_error(kNotRetained, "sequence: the start of day {} is unknown",
+                          day->day_number);
+  }
   const auto table = fetch_positions(call, {day_start, sequence});
   KESTREL_RETURN_IF_ERROR(table);
   Json rows = Json::array();

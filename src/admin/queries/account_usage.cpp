@@ -120,10 +120,13 @@ void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUs
 }
 
 void add_engine_totals(Call& call, std::span<AccountUsage> accounts) {
-  const Epoch initial_epoch = make_ledger({}, call.get_cluster().get_genesis().generation).epoch;
+  const std::uint8_t generation = call.get_cluster().get_genesis().generation;
+  const Epoch initial_epoch = make_ledger({}, generation).epoch;
   std::vector<AccountId> account_ids;
   for (AccountUsage& account : accounts) {
-    if (account.ledger->epoch == initial_epoch) {  // No gateway has ever owned it.
+    // No gateway has owned it, so only the break of an earlier generation's trade can have changed
+    // its counters, which only a net account's exposure includes.
+    if (account.ledger->epoch == initial_epoch && (generation == 0 || !account.ledger->is_net())) {
       add_total(account, *account.ledger, {});
     } else if (!account.reserved) {
       account_ids.push_back(account.ledger->account_id);
