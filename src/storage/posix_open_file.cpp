@@ -24,7 +24,13 @@ class PosixOpenFile final : public File {
     while (total_size < bytes.size()) {
       const ssize_t size = TEMP_FAILURE_RETRY(::pread(
           descriptor_.get(), &bytes[total_size], bytes.size() - total_size, offset + total_size));
-      KESTREL_RETURN_IF_ERROR(check_status(size, "read"));
+      if (Result<> result = check_status(size, "read"); !result) {
+        // The cached pages of a failed write can stay unreadable, although the disk works again.
+        const std::uint64_t page_size = ::getpagesize();
+        ::posix_fadvise(descriptor_.get(), (offset + total_size) / page_size * page_size, page_size,
+                        POSIX_FADV_DONTNEED);
+        return tl::unexpected{result.error()};
+      }
       if (size == 0) {
         break;
       }
