@@ -142,6 +142,7 @@ groups:
       - alert: KestrelDiskBehind
         expr: >-
           kestrel_replication_unsynced_bytes > 16 * 1024 * 1024
+          or kestrel_trade_journal_lag_events > 3000000
           or increase(kestrel_replication_append_stalls_total[1m]) > 0
         for: 2m
         labels: {severity: warning}

@@ -70,6 +70,10 @@ class Leader {
     return std::max(writer_.get_stall_time(),
                     is_refused ? group_.active_time - no_backlog_time_ : Duration{});
   }
+  [[nodiscard]] bool can_both_backups_lead() const {
+    return are_backups_serving() && can_backups_sync_a_view() &&
+           senders_[0].get_readiness().can_lead && senders_[1].get_readiness().can_lead;
+  }
   [[nodiscard]] bool is_blocked() const { return blockage_.is_blocked(); }
 
  private:

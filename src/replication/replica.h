@@ -137,8 +137,12 @@ class Replica {
   void stop_on_failure(Error error);
   /// Leaves the group while the state machine's own files refuse writes, like a failing log.
   void set_write_error(std::optional<Error> error) { application_error_ = std::move(error); }
-  /// While the state machine's own files are behind, a leader refuses only bulk proposals.
-  void set_application_backlogged(bool is_behind) { is_application_backlogged_ = is_behind; }
+  /// While the state machine's own files are behind, the replica takes no handover. While they are
+  /// also backlogged, a leader refuses bulk proposals, and resigns if both backups can lead.
+  void set_application_backlog(bool is_behind, bool is_backlogged) {
+    is_application_behind_ = is_behind;
+    is_application_backlogged_ = is_backlogged;
+  }
   /// Applies nothing while the state machine's own files are too far behind. A leader then soon
   /// refuses proposals, and resigns unless its backups have paused too.
   void set_apply_paused(bool is_paused) {
@@ -208,6 +212,7 @@ class Replica {
   bool needs_poll_ = false;
   bool has_deferred_work_ = false;
   bool has_new_proposals_ = false;
+  bool is_application_behind_ = false;
   bool is_application_backlogged_ = false;
   bool is_serving_ = false;
   bool is_loaded_ = false;

@@ -78,6 +78,8 @@ void SequencerNode::report_errors() {
                      engine_count, config_.engine_count)});
   }
   replica.set_write_error(stream_server_->get_write_error());
+  replica.set_application_backlog(stream_server_->is_journal_behind(),
+                                  stream_server_->is_backlogged());
   replica.set_apply_paused(stream_server_->is_memory_full());
 }
 

@@ -103,3 +103,15 @@ tests:
             exp_annotations: {summary: the link between gateway-0 on a and engine-0-2 on c is broken}
           - exp_labels: {severity: warning, node: gateway-1, host: b, peer: engine-0-0, peer_host: a}
             exp_annotations: {summary: the link between gateway-1 on b and engine-0-0 on a is broken}
+
+  - name: a trade journal that lags while the log keeps up
+    interval: 5s
+    input_series:
+      - {series: 'kestrel_trade_journal_lag_events{node="sequencer-0",host="a"}', values: 4000000x40}
+      - {series: 'kestrel_trade_journal_lag_events{node="sequencer-1",host="b"}', values: 200000x40}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: KestrelDiskBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, node: sequencer-0, host: a}
+            exp_annotations: {summary: sequencer-0 on a writes faster than its disk syncs}

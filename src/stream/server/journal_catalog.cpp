@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "storage/checksummed_file.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel {
 namespace {
@@ -15,6 +16,8 @@ constexpr std::uint32_t kProgressVersion = 1;
 constexpr const char* kDayStartsName = "trades.days";
 constexpr std::uint32_t kDayStartsVersion = 1;  // An array of Sequence.
 constexpr std::size_t kMaxRemovalCount = 16;    // In one call.
+/// About a minute. Peers and the scrub can restore the records, so a bad sector must not last.
+constexpr int kMaxLoadCount = 600;
 
 std::uint64_t get_file_size(DiskReader& disk, const std::string& name) {
   const auto file = disk.open_file(name);
@@ -33,10 +36,7 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
   }
   const std::vector<std::string>& names = *listing;
   layout_ = JournalLayout::from_names(names).value_or(layout_);
-  progress_ = load_progress(disk);
-  lost_ranges_ = LostRanges::load(disk);
-  std::ranges::copy_if(load_day_starts(disk), std::inserter(day_starts_, day_starts_.end()),
-                       [&](Sequence sequence) { return sequence <= get_generation_end(sequence); });
+  remaining_load_count_ = load_records() ? 0 : kMaxLoadCount;
   if (genesis_.day_start_sequence != Sequence{}) {
     day_starts_.insert(genesis_.day_start_sequence);
   }
@@ -65,6 +65,21 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
     }
   }
   remove_trimmed_open_files(kMaxSequence);
+}
+
+bool JournalCatalog::load_records() {
+  TolerantReader reader{disk_};
+  const Progress stored = load_progress(reader);
+  lost_ranges_.add_ranges(LostRanges::load(reader));
+  std::ranges::copy_if(load_day_starts(reader), std::inserter(day_starts_, day_starts_.end()),
+                       [&](Sequence sequence) { return sequence <= get_generation_end(sequence); });
+  if (progress_.verified_sequence == Sequence{}) {
+    progress_ = {get_trimmed_sequence(), stored.verified_sequence, stored.scrubbed_sequence};
+  }
+  if (stored.trimmed_sequence > get_trimmed_sequence()) {
+    advance_trimmed_sequence(stored.trimmed_sequence);
+  }
+  return !reader.get_error();
 }
 
 void JournalCatalog::add_closed_file(const ClosedFile& file) {
@@ -175,7 +190,10 @@ Sequence JournalCatalog::find_next_day_start(Sequence sequence) const {
   return next == day_starts_.end() ? kMaxSequence : *next;
 }
 
-void JournalCatalog::retry_failed_save() {
+void JournalCatalog::retry_failed_io() {
+  if (remaining_load_count_ > 0) {
+    remaining_load_count_ = load_records() ? 0 : remaining_load_count_ - 1;
+  }
   if (has_save_failed_->exchange(false)) {
     save_progress();
   }
@@ -268,6 +286,10 @@ Result<> JournalCatalog::store_day_starts(Disk& disk, std::span<const Sequence> 
 /// The progress precedes the removals, so that a removed file does not count as missing after a
 /// restart. A full disk accepts it only after one of them.
 void JournalCatalog::save_progress(std::vector<std::string> trimmed_names) {
+  if (remaining_load_count_ > 0 && trimmed_names.empty()) {
+    *has_save_failed_ = true;
+    return;
+  }
   auto write_files = [&disk = disk_, progress = progress_, lost_ranges = lost_ranges_,
                       day_starts = std::vector<Sequence>{day_starts_.begin(), day_starts_.end()},
                       names = std::move(trimmed_names), has_failed = has_save_failed_] {

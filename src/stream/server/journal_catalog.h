@@ -60,8 +60,9 @@ class JournalCatalog {
   void remove_lost_range(SequenceRange range);
   /// Records a market open. Only the newest one is in the replicated state.
   void add_day_start(Sequence sequence);
-  /// Repeats the last write of the progress, the lost ranges and the day starts, if it has failed.
-  void retry_failed_save();
+  /// Repeats the last read or write of the progress, the lost ranges and the day starts, if it has
+  /// failed. A read blocks.
+  void retry_failed_io();
   void invalidate_readers() { ++revision_; }
   void set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence);
 
@@ -98,6 +99,8 @@ class JournalCatalog {
   }
 
  private:
+  /// Adds the stored records to those in memory. Returns false if a read has failed.
+  bool load_records();
   void save_progress(std::vector<std::string> trimmed_names = {});
   void advance_trimmed_sequence(Sequence sequence);
   void find_missing_files(SequenceRange range);
@@ -107,6 +110,7 @@ class JournalCatalog {
   JournalLayout layout_;
   Progress progress_;
   LostRanges lost_ranges_;
+  int remaining_load_count_ = 0;   // While it is positive, only a trim overwrites the records.
   std::set<Sequence> day_starts_;  // The scrub adds those that this replica did not apply.
   std::shared_ptr<std::atomic<bool>> has_save_failed_ = std::make_shared<std::atomic<bool>>();
   Sequence open_files_start_{};                     // No open or tail file ends at or before this.

@@ -58,7 +58,9 @@ class StreamServer {
 
   [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
   [[nodiscard]] bool is_backfilling() const { return store_.is_backfilling(); }
-  /// See TradeStore::is_memory_full.
+  // See TradeStore.
+  [[nodiscard]] bool is_journal_behind() const { return store_.is_journal_behind(); }
+  [[nodiscard]] bool is_backlogged() const { return store_.is_backlogged(); }
   [[nodiscard]] bool is_memory_full() const { return store_.is_memory_full(); }
   /// The replica must apply nothing while either error is set. A divergence is permanent.
   [[nodiscard]] const std::optional<Error>& get_divergence() const {

@@ -132,6 +132,8 @@ void TradeStore::on_poll(MonotonicTime now) {
   if (now >= maintenance_time_) {
     maintenance_time_ = now + kMaintenanceInterval;
     maintain_journal();
+    backlog_.observe_sequences(get_retained_start(), last_sequence_, capacity_,
+                               kHeldMultiple * scale_count(capacity_), now);
   }
 }
 
@@ -190,10 +192,7 @@ void TradeStore::release_events() {
       recent_events_.has_spare_block() ? size : size - std::min(size, batch_size_);
   const std::uint64_t kept_count = std::clamp(max_size, capacity_, scale_count(capacity_));
   const Sequence limit = last_sequence_ - std::min(kept_count, size);
-  const bool is_filled_by_peers = !get_write_error() && !builder_.has_read_error() &&
-                                  builder_.get_submitted_sequence() < get_memory_start();
-  recent_events_.release_through(
-      is_filled_by_peers ? limit : std::min(limit, builder_.get_synced_sequence()));
+  recent_events_.release_through(std::min(limit, get_retained_start()));
 }
 
 void TradeStore::write_recent_events(std::size_t max_task_count) {
@@ -266,7 +265,7 @@ void TradeStore::maintain_journal() {
   if (get_recent_range().get_count() > scale_count(capacity_)) {
     release_events();
   }
-  catalog_.retry_failed_save();
+  catalog_.retry_failed_io();
   if (retention_bytes_ > 0) {
     catalog_.trim_files(trim_limit_, retention_bytes_);
   }

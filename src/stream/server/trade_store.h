@@ -4,6 +4,7 @@
 
 #include "stream/load_scale.h"
 #include "stream/server/event_blocks.h"
+#include "stream/server/journal_backlog.h"
 #include "stream/server/journal_builder.h"
 
 namespace kestrel {
@@ -83,8 +84,16 @@ class TradeStore {
   [[nodiscard]] const std::optional<Error>& get_write_error() const {
     return builder_.get_error() ? builder_.get_error() : write_error_;
   }
-  /// Returns true while the unsynced events are at their limit. The replica must then apply
-  /// nothing.
+  /// Returns true while the unsynced events take memory beyond the capacity.
+  [[nodiscard]] bool is_journal_behind() const {
+    return last_sequence_ - get_retained_start() >= capacity_;
+  }
+  /// Returns true while the group should take no trades, because of that. See JournalBacklog.
+  [[nodiscard]] bool is_backlogged() const {
+    return last_sequence_ - get_retained_start() >= backlog_.get_limit();
+  }
+  /// Returns true while the unsynced events are at a higher limit, which only a backup reaches. The
+  /// replica must then apply nothing.
   [[nodiscard]] bool is_memory_full() const {
     return get_recent_range().get_count() >= (kHeldMultiple + 1) * scale_count(capacity_);
   }
@@ -110,6 +119,14 @@ class TradeStore {
   void compare_event(const StreamEvent& event);
   void write_batch();
   void release_events();
+  /// Returns the sequence after which memory must keep every event.
+  [[nodiscard]] Sequence get_retained_start() const {
+    const bool is_filled_by_peers = !get_write_error() && !builder_.has_read_error() &&
+                                    builder_.get_submitted_sequence() < get_memory_start();
+    return is_filled_by_peers
+               ? last_sequence_
+               : std::clamp(builder_.get_synced_sequence(), get_memory_start(), last_sequence_);
+  }
   void write_recent_events(std::size_t max_task_count);
   [[nodiscard]] Sequence get_fill_target() const;
   void start_live_file(Sequence sequence);
@@ -122,6 +139,7 @@ class TradeStore {
   std::size_t capacity_;
   std::size_t batch_size_;  // A power of two.
   LoadScale load_;
+  JournalBacklog backlog_;
   EventBlocks recent_events_;
   std::optional<TradeJournalReader> replay_reader_;
   Sequence replay_end_;  // The journal's end at the start.

@@ -54,6 +54,18 @@ TEST_F(DiskFaultTest, StateMachineWriteErrorSuspendsTheReplicaUntilItIsCleared) 
   EXPECT_TRUE(run_until_healthy(1s));
 }
 
+TEST_F(DiskFaultTest, BackloggedLeaderResignsOnlyIfNoBackupIsBehind) {
+  get_replica(2).set_application_backlog(true, false);
+  run_for(100ms);
+  get_replica(0).set_application_backlog(true, true);
+  run_for(10ms);
+  EXPECT_FALSE(run_until_commit(2s));
+  EXPECT_EQ(get_state(0), "leader");
+  get_replica(2).set_application_backlog(false, false);
+  EXPECT_TRUE(run_until_commit(1s));
+  EXPECT_NE(get_state(0), "leader");
+}
+
 TEST_F(DiskFaultTest, StopWithUnsyncedEntriesFailsTheProcess) {
   hosts[1].disk.set_sync_failure(true);
   get_replica(1).on_stop();

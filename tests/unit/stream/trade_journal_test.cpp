@@ -232,6 +232,23 @@ TEST_F(TradeJournalTest, StalledDiskBlocksNoAppendAndItsEventsAreServedFromMemor
   expect_replica_serves_all_events_alone();
 }
 
+TEST_F(TradeJournalTest, JournalThatStaysBehindIsBackloggedUntilItAdvances) {
+  start_nodes();
+  StreamServer& server = *servers_[kReplicaIndex];
+  get_disk().set_manual_completion(true);
+  commit_trades(kAccount, 2 * TradeStore::kRetentionMultiple * 100);
+  run_for(200ms);
+  EXPECT_TRUE(server.is_journal_behind());
+  EXPECT_FALSE(server.is_backlogged());
+  now_ += JournalBacklog::kMaxGrowthTime;
+  run_for(200ms);
+  EXPECT_TRUE(server.is_backlogged());
+  EXPECT_FALSE(server.is_memory_full());
+  get_disk().set_manual_completion(false);
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_FALSE(server.is_journal_behind() || server.is_backlogged());
+}
+
 TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue) {
   genesis_.generation = 3;
   start_nodes();
@@ -658,6 +675,22 @@ TEST_F(TradeJournalTest, ReplicaThatWasDownWhileItsPeersTrimmedHasNoHole) {
   EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
 }
 
+TEST_F(TradeJournalTest, ReadErrorsAtEveryStartDoNotTurnTrimmedEventsIntoLostOnes) {
+  config_.stream.journal_retention_bytes = 1;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  commit_days(5);
+  const Sequence trimmed_sequence = JournalCatalog::load_progress(get_disk()).trimmed_sequence;
+  ASSERT_GT(trimmed_sequence, Sequence{});
+  restart_from_checkpoint([](MemoryDisk& disk) { disk.set_read_failure(true); });
+  run_for(500ms);
+  visit_disks([](MemoryDisk& disk) { disk.set_read_failure(false); });
+  run_for(1s);
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_GE(JournalCatalog::load_progress(get_disk()).trimmed_sequence, trimmed_sequence);
+  EXPECT_EQ(LostRanges::load(get_disk()).find_range(Sequence{1}), std::nullopt);
+}
+
 TEST_F(TradeJournalTest, OpenFileOfATrimmedRangeIsRemoved) {
   config_.stream.journal_retention_bytes = 20'000;
   config_.stream.ledger_checkpoint_event_count = 1000;
@@ -732,7 +765,7 @@ TEST_F(TradeJournalTest, TrimmingOnAFullDiskIsRecordedOnceThereIsSpace) {
   get_disk().set_full(true);
   catalog.trim_files(Sequence{1024}, 1);
   get_disk().set_full(false);
-  catalog.retry_failed_save();
+  catalog.retry_failed_io();
   EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, Sequence{1024});
 }
 
