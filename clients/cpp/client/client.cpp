@@ -34,7 +34,9 @@ Result<ClientSessionConfig> make_session_config(const ClientOptions& options) {
                              .account_count = options.account_count,
                              .gateway_count = options.gateway_addresses.size(),
                              .silence_timeout = options.silence_timeout,
-                             .login_timeout = options.login_timeout};
+                             .login_timeout = options.login_timeout,
+                             .max_output_delay = options.max_output_delay,
+                             .reports_trading_status = options.reports_trading_status};
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ struct ClientOptions {
   /// After a failover, the least time between attempts to return to the first gateway; 0 for never.
   Duration return_interval = 30s;
   Duration logout_timeout = 5s;  // The longest wait of log_out for pending cancels.
+  Duration max_output_delay = ClientSessionConfig{}.max_output_delay;
+  bool reports_trading_status = false;  // See ClientListener::on_trading_status.
 };
 
 /// A ClientSession that owns its socket. It has no thread: all I/O and every callback happens

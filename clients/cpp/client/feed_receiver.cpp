@@ -1,6 +1,7 @@
 #include "client/feed_receiver.h"
 
 #include <algorithm>
+#include <charconv>
 
 namespace kestrel {
 namespace {
@@ -21,6 +22,17 @@ bool has_block_count(Bytes blocks, std::size_t count) {
   return count == 0 && blocks.empty();
 }
 
+/// A name has the generation, the day and the engine, in 3, 5 and 2 digits.
+bool is_next_day(const FeedSession& session, const FeedSession& later_session) {
+  const auto parse_name = [](const FeedSession& name) {
+    std::uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    return number;
+  };
+  return session != soup::kBlankSessionName &&
+         parse_name(later_session) == parse_name(session) + 100;
+}
+
 }  // namespace
 
 FeedReceiver::FeedReceiver(FeedTransport& transport, FeedListener& listener, FeedOptions options)
@@ -30,7 +42,7 @@ FeedReceiver::FeedReceiver(FeedTransport& transport, FeedListener& listener, Fee
       book_{options.keeps_levels},
       needs_snapshot_{options.uses_snapshots} {}
 
-void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now) {
+void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Duration max_age) {
   const auto header = consume_value<MoldHeader>(packet);
   if (!header || header->session < session_) {
     return;
@@ -41,12 +53,18 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now) {
     return;
   }
   if (header->session != session_) {
+    if (!options_.uses_snapshots && !has_last_code(itch::SystemCode::kLastMessage) &&
+        is_next_day(session_, header->session)) {
+      has_later_session_ = true;
+      return;
+    }
     start_session(header->session, now);
   }
   if (first_number + count < next_number_) {
     return;
   }
   hear_time_ = now;
+  min_hear_time_ = std::max(min_hear_time_, now - max_age);
   if (!is_reply) {
     live_time_ = now;
   }
@@ -72,6 +90,7 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now) {
 
 void FeedReceiver::start_session(const FeedSession& session, MonotonicTime now) {
   session_ = session;
+  has_later_session_ = false;
   next_number_ = end_number_ = 1;
   requested_end_ = 0;
   progress_time_ = now;
@@ -118,9 +137,11 @@ void FeedReceiver::require_snapshot() {
 
 void FeedReceiver::poll(MonotonicTime now) {
   const bool has_gap = next_number_ < end_number_;
+  // The gap that opens during a download would open again during the next.
+  has_caught_up_ = has_caught_up_ || is_current(now);
   if (options_.uses_snapshots && !needs_snapshot_ &&
       (now >= progress_time_ + (has_gap ? kGapTimeout : kSilenceTimeout) ||
-       end_number_ > next_number_ + kMaxGapSize)) {
+       (has_caught_up_ && end_number_ > next_number_ + kMaxGapSize))) {
     require_snapshot();
   }
   needs_snapshot_ ? poll_snapshot(now) : request_messages(now);
@@ -163,7 +184,7 @@ void FeedReceiver::on_snapshot_data(Bytes bytes, MonotonicTime now) {
   book_ = std::move(download_->book);
   download_.reset();
   transport_.close_snapshot();
-  needs_snapshot_ = false;
+  needs_snapshot_ = has_caught_up_ = false;
   next_number_ = *first_number;
   requested_end_ = 0;
   should_probe_ = true;
@@ -205,7 +226,7 @@ void FeedReceiver::request_messages(MonotonicTime now) {
   }
   if (requested_end_ <= next_number_) {
     deadline_ = is_live(now) ? *live_time_ + kProbeDelay : hear_time_ + kPollInterval;
-    if (!has_gap && !should_probe_ && now < deadline_) {
+    if (!has_gap && !should_probe_ && !has_later_session_ && now < deadline_) {
       return;
     }
     requested_end_ = next_number_;
@@ -230,8 +251,13 @@ void FeedReceiver::send_request(std::uint64_t first_number, std::uint16_t count)
 }
 
 bool FeedReceiver::is_current(MonotonicTime now) const {
-  return !needs_snapshot_ && next_number_ >= end_number_ && !should_probe_ &&
-         now < hear_time_ + kSilenceTimeout;
+  const bool has_directory = next_number_ > 1 && !has_last_code(itch::SystemCode::kFirstMessage);
+  return !needs_snapshot_ && next_number_ >= end_number_ && has_directory && !should_probe_ &&
+         !has_later_session_ && now < min_hear_time_ + kSilenceTimeout;
+}
+
+bool FeedReceiver::has_last_code(itch::SystemCode code) const {
+  return !book_.get_system_codes().empty() && book_.get_system_codes().back() == code;
 }
 
 bool FeedReceiver::is_live(MonotonicTime now) const {

@@ -48,14 +48,15 @@ class FeedReceiver {
   FeedReceiver(FeedTransport& transport, FeedListener& listener, FeedOptions options);
 
   /// `is_reply` is false for a packet from the feed's destination. Ignores a malformed one.
-  void on_packet(Bytes packet, bool is_reply, MonotonicTime now);
+  /// `max_age` is the longest that it can have waited in its socket.
+  void on_packet(Bytes packet, bool is_reply, MonotonicTime now, Duration max_age = {});
   void on_snapshot_data(Bytes bytes, MonotonicTime now);
   void on_snapshot_closed(MonotonicTime now);
   /// Call it after each batch of input, and at get_deadline.
   void poll(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
 
-  /// Returns whether no message is known to be missing, and the feed has not been silent for
+  /// Returns whether no message or instrument is missing, and the feed has not been silent for
   /// kSilenceTimeout.
   [[nodiscard]] bool is_current(MonotonicTime now) const;
   [[nodiscard]] const MarketBook& get_book() const { return book_; }
@@ -79,6 +80,7 @@ class FeedReceiver {
   /// Returns false if the snapshot has failed.
   [[nodiscard]] bool add_snapshot_packet(const soup::Packet& packet,
                                          std::optional<std::uint64_t>& first_number);
+  [[nodiscard]] bool has_last_code(itch::SystemCode code) const;
   [[nodiscard]] bool is_live(MonotonicTime now) const;
   void request_messages(MonotonicTime now);
   void send_request(std::uint64_t first_number, std::uint16_t count);
@@ -98,10 +100,13 @@ class FeedReceiver {
   std::size_t server_index_ = 0;
   std::uint64_t requested_end_ = 0;  // 0 unless a request is outstanding.
   bool should_probe_ = true;         // The feed's end is unknown.
+  bool has_later_session_ = false;   // The end of this one must be delivered first.
+  bool has_caught_up_ = false;       // Since the last snapshot.
   MonotonicTime deadline_;
   MonotonicTime retry_time_;                // Of the request or the snapshot.
   MonotonicTime progress_time_;             // When a gap last opened or shrank.
   MonotonicTime hear_time_;                 // Of the last packet that was not behind the book.
+  MonotonicTime min_hear_time_;             // That packet arrived no earlier.
   std::optional<MonotonicTime> live_time_;  // Of the last one that was no reply.
 };
 

@@ -11,7 +11,8 @@ namespace kestrel {
 namespace {
 
 constexpr int kReceiveBufferBytes = 16 << 20;  // The kernel reduces it to net.core.rmem_max.
-constexpr int kMaxReadCount = 64;              // Of one socket in one poll.
+constexpr int kMaxReadCount = 4096;            // Of one socket in one poll.
+constexpr int kMaxSnapshotReadCount = 256;
 constexpr std::size_t kBufferSize = 64 << 10;
 constexpr std::size_t kEntriesPerFeed = 3;
 
@@ -96,16 +97,19 @@ class MarketDataClient::Feed final : public FeedTransport {
   void read_input(std::span<const pollfd> entries, MutableBytes buffer, MonotonicTime now) {
     for (const bool is_reply : {false, true}) {
       const pollfd& entry = entries[is_reply ? 1 : 0];
-      for (int count = 0; entry.revents != 0 && count < kMaxReadCount; ++count) {
-        const ssize_t size = ::recv(entry.fd, buffer.data(), buffer.size(), 0);
+      MonotonicTime& empty_time = empty_times_[is_reply ? 1 : 0];
+      for (int count = 0; count < kMaxReadCount; ++count) {
+        const ssize_t size =
+            entry.revents == 0 ? -1 : ::recv(entry.fd, buffer.data(), buffer.size(), 0);
         if (size < 0) {
+          empty_time = now;
           break;
         }
-        receiver_.on_packet(buffer.first(size), is_reply, now);
+        receiver_.on_packet(buffer.first(size), is_reply, now, now - empty_time);
       }
     }
-    if (has_snapshot_) {
-      read_snapshot(buffer, now);
+    for (int count = 0;
+         count < kMaxSnapshotReadCount && has_snapshot_ && read_snapshot(buffer, now); ++count) {
     }
     receiver_.poll(now);
   }
@@ -113,7 +117,8 @@ class MarketDataClient::Feed final : public FeedTransport {
   [[nodiscard]] const FeedReceiver& get_receiver() const { return receiver_; }
 
  private:
-  void read_snapshot(MutableBytes buffer, MonotonicTime now) {
+  /// Returns whether it has read any input.
+  bool read_snapshot(MutableBytes buffer, MonotonicTime now) {
     if (!unsent_login_.empty()) {
       const auto size = static_cast<std::ptrdiff_t>(snapshot_socket_.write(unsent_login_));
       unsent_login_.erase(unsent_login_.begin(), unsent_login_.begin() + size);
@@ -122,7 +127,9 @@ class MarketDataClient::Feed final : public FeedTransport {
       receiver_.on_snapshot_closed(now);
     } else if (!input->empty()) {
       receiver_.on_snapshot_data(*input, now);
+      return true;
     }
+    return false;
   }
 
   FileDescriptor live_socket_;
@@ -130,6 +137,9 @@ class MarketDataClient::Feed final : public FeedTransport {
   Addresses request_addresses_;
   std::size_t snapshot_address_count_;
   ClientSocket snapshot_socket_;
+  // When the live and the request socket last had no input.
+  std::array<MonotonicTime, 2> empty_times_{std::chrono::steady_clock::now(),
+                                            std::chrono::steady_clock::now()};
   bool has_snapshot_ = false;
   ByteBuffer unsent_login_;
   FeedReceiver receiver_;

@@ -65,6 +65,11 @@ def split_blocks(data: bytes) -> list[bytes] | None:
     return messages
 
 
+def _is_next_day(session: str, later_session: str) -> bool:
+    """A name has the generation, the day and the engine, in 3, 5 and 2 digits."""
+    return later_session.isdigit() and f"{int(later_session) - 100:010}" == session
+
+
 class _Download:
     def __init__(self) -> None:
         self.session = ""
@@ -110,13 +115,19 @@ class FeedReceiver:
         self._requested_end = 0  # 0 unless a request is outstanding.
         self._should_probe = True  # The feed's end is unknown.
         self._retry_time = self._progress_time = self._hear_time = self._live_time = -math.inf
+        self._min_hear_time = -math.inf  # That packet arrived no earlier.
+        self._has_later_session = False  # The end of this one must be delivered first.
+        self._has_caught_up = False  # Since the last snapshot.
 
     def is_current(self, now: float) -> bool:
-        """Return whether no message is known to be missing, and the feed is not silent."""
+        """Return whether no message or instrument is missing, and the feed is not silent."""
+        has_directory = self.next_number > 1 and self.book.system_code != "O"
         return (not self._needs_snapshot and self.next_number >= self._end_number
-                and not self._should_probe and now < self._hear_time + SILENCE_TIMEOUT)
+                and has_directory and not self._should_probe and not self._has_later_session
+                and now < self._min_hear_time + SILENCE_TIMEOUT)
 
-    def on_packet(self, packet: bytes, is_reply: bool, now: float) -> None:
+    def on_packet(self, packet: bytes, is_reply: bool, now: float, max_age: float = 0) -> None:
+        """`max_age` is the longest that the packet can have waited in its socket."""
         if len(packet) < MOLD_HEADER.size:
             return
         name, first_number, count = MOLD_HEADER.unpack_from(packet)
@@ -125,11 +136,16 @@ class FeedReceiver:
         if session < self.session or messages is None or len(messages) != count:
             return
         if session != self.session:
+            if (not self._uses_snapshots and self.book.system_code != "C"
+                    and _is_next_day(self.session, session)):
+                self._has_later_session = True
+                return
             self._start_session(session, now)
         end_number = first_number + count
         if end_number < self.next_number:
             return
         self._hear_time = now
+        self._min_hear_time = max(self._min_hear_time, now - max_age)
         if not is_reply:
             self._live_time = now
         if self.next_number >= self._end_number:
@@ -159,7 +175,7 @@ class FeedReceiver:
         self._download = None
         self._transport.close_snapshot()
         self.book, self.next_number = download.book, first_number
-        self._needs_snapshot, self._should_probe = False, True
+        self._needs_snapshot, self._should_probe, self._has_caught_up = False, True, False
         self._progress_time, self._requested_end = now, 0
         self._events.append(FeedReset(self.session, first_number))
         for number in sorted(self._buffered_packets):
@@ -174,10 +190,12 @@ class FeedReceiver:
             self._retry_time = now + _SNAPSHOT_RETRY_INTERVAL
 
     def poll(self, now: float) -> None:
+        # The gap that opens during a download would open again during the next.
+        self._has_caught_up = self._has_caught_up or self.is_current(now)
         timeout = _GAP_TIMEOUT if self.next_number < self._end_number else SILENCE_TIMEOUT
         if self._uses_snapshots and not self._needs_snapshot and (
                 now >= self._progress_time + timeout
-                or self._end_number > self.next_number + _MAX_GAP_SIZE):
+                or self._has_caught_up and self._end_number > self.next_number + _MAX_GAP_SIZE):
             self._require_snapshot()
         if not self._needs_snapshot:
             return self._request_messages(now)
@@ -193,7 +211,7 @@ class FeedReceiver:
         return now < self._live_time + _PROBE_DELAY
 
     def _start_session(self, session: str, now: float) -> None:
-        self.session = session
+        self.session, self._has_later_session = session, False
         self.next_number = self._end_number = 1
         self._progress_time, self._requested_end = now, 0
         self._buffered_packets.clear()
@@ -237,7 +255,8 @@ class FeedReceiver:
         if self._requested_end <= self.next_number:
             self.deadline = (self._live_time + _PROBE_DELAY if self._is_live(now)
                              else self._hear_time + _POLL_INTERVAL)
-            if not has_gap and not self._should_probe and now < self.deadline:
+            is_end_known = not self._should_probe and not self._has_later_session
+            if not has_gap and is_end_known and now < self.deadline:
                 return
             self._requested_end = self.next_number
             self._retry_time = now + (_REQUEST_TIMEOUT if has_gap else _POLL_INTERVAL)

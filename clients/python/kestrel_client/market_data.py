@@ -12,9 +12,11 @@ from .connection import Connection, resolve_address
 from .errors import NotReadyError
 from .feed_receiver import FeedEvent, FeedReceiver
 from .market_book import BookInstrument, MarketBook
+from .signals import defer_signals
 
 _RECEIVE_BUFFER_BYTES = 16 << 20  # The kernel reduces it to net.core.rmem_max.
-_MAX_READ_COUNT = 256  # Of one socket in one poll.
+_MAX_READ_COUNT = 4096  # Of one socket in one poll.
+_MAX_SNAPSHOT_READ_COUNT = 16
 _MAX_PACKET_SIZE = 1 << 16
 _IP_MULTICAST_ALL = 49
 
@@ -49,6 +51,8 @@ class _Feed:
         self._live_socket = resources.enter_context(_open_udp_socket())
         self._request_socket = resources.enter_context(_open_udp_socket())
         self._snapshot: Connection | None = None
+        self._empty_times = dict.fromkeys([self._live_socket, self._request_socket],
+                                          time.monotonic())  # When each last had no input.
         resources.callback(self.close_snapshot)
         if destinations := row.get("destinations"):
             _bind_destination(self._live_socket, destinations[0], row["interface_address"])
@@ -78,15 +82,20 @@ class _Feed:
 
     def read_input(self) -> None:
         now = time.monotonic()
-        for udp_socket in (self._live_socket, self._request_socket):
-            with contextlib.suppress(BlockingIOError):
+        for udp_socket, empty_time in self._empty_times.items():
+            try:
                 for _ in range(_MAX_READ_COUNT):
                     self.receiver.on_packet(udp_socket.recv(_MAX_PACKET_SIZE),
-                                            udp_socket is self._request_socket, now)
+                                            udp_socket is self._request_socket, now,
+                                            now - empty_time)
+            except BlockingIOError:
+                self._empty_times[udp_socket] = now
         if self._snapshot:
             self._snapshot.flush()
             try:
-                if data := self._snapshot.read_input():
+                for _ in range(_MAX_SNAPSHOT_READ_COUNT):
+                    if not self._snapshot or not (data := self._snapshot.read_input()):
+                        break
                     self.receiver.on_snapshot_data(data, time.monotonic())
             except OSError:
                 self.receiver.on_snapshot_closed(now)
@@ -165,5 +174,6 @@ class MarketDataClient:
             feed.register_sockets(poller)
             deadline = min(deadline, feed.receiver.deadline)
         poller.poll(1000 * min(max(0, deadline - time.monotonic()), 60))
-        for feed in self._feeds:
-            feed.read_input()
+        with defer_signals():
+            for feed in self._feeds:
+                feed.read_input()

@@ -182,6 +182,33 @@ TEST(ClientTest, ReturnsToTheFirstGatewayOnceItAnswersAProbe) {
   EXPECT_EQ(client->get_gateway_index(), 0);
 }
 
+TEST(ClientTest, RequestsTradingStatusesIfItsOptionIsSet) {
+  const LoopbackPort port;
+  ASSERT_EQ(listen(port.descriptor.get(), 1), 0);
+  ClientListener listener;
+  const auto client = Client::create({.gateway_addresses = {port.text},
+                                      .silence_timeout = 60s,
+                                      .login_timeout = 60s,
+                                      .reports_trading_status = true},
+                                     listener)
+                          .value();
+  client->poll(0s);
+  const FileDescriptor connection{accept(port.descriptor.get(), nullptr, nullptr)};
+  const ByteBuffer answer = encode_login_answer();
+  ASSERT_EQ(send(connection.get(), answer.data(), answer.size(), 0), answer.size());
+  std::string input;
+  const auto has_request = [&] {
+    client->poll(1ms);
+    std::array<char, 256> buffer{};
+    const ssize_t size = recv(connection.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    input.append(buffer.data(), std::max<ssize_t>(size, 0));
+    return input.find(soup::kReportStatusText) != std::string::npos;
+  };
+  for (int count = 0; count < 30'000 && !has_request(); ++count) {
+  }
+  EXPECT_TRUE(has_request());
+}
+
 TEST(ClientTest, CreateNamesInvalidOption) {
   const std::pair<ClientOptions, const char*> test_cases[] = {
       {{}, "gateway_addresses is empty"},

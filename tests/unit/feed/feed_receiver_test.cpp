@@ -9,7 +9,7 @@ using testing::ElementsAre;
 
 class FeedReceiverTest : public testing::Test, private FeedTransport, private FeedListener {
  protected:
-  FeedReceiverTest() {
+  explicit FeedReceiverTest(FeedOptions options = {}) : receiver_{*this, *this, options} {
     poll_after({});
     send_snapshot(2);
     send_packet(2, 2);
@@ -34,6 +34,12 @@ class FeedReceiverTest : public testing::Test, private FeedTransport, private Fe
                 day_number);
   }
 
+  void send_system_event(std::uint64_t number, itch::SystemCode code, std::uint64_t day_number) {
+    ByteBuffer blocks;
+    append_block(blocks, to_bytes(itch::SystemEvent{.header = {.type = 'S'}, .code = code}));
+    send_blocks(number, 1, blocks, day_number);
+  }
+
   void send_snapshot(std::uint64_t end_number) {
     ByteBuffer bytes;
     soup::append_login_accepted(bytes, {get_session(1)});
@@ -53,7 +59,7 @@ class FeedReceiverTest : public testing::Test, private FeedTransport, private Fe
 
   MonotonicTime now_{1h};
   std::vector<std::string> actions_;
-  FeedReceiver receiver_{*this, *this, {}};
+  FeedReceiver receiver_;
 
  private:
   void send_request(std::size_t server_index, Bytes request) override {
@@ -121,6 +127,47 @@ TEST_F(FeedReceiverTest, RecoversFromAContradictionAndFromAPacketOfAFalseSession
   send_packet(4, 5);
   EXPECT_THAT(poll_after({}), ElementsAre("reset", "4"));
   EXPECT_TRUE(receiver_.is_current(now_));
+}
+
+TEST_F(FeedReceiverTest, PacketThatMayHaveWaitedInItsSocketDoesNotMakeTheBookCurrent) {
+  now_ += 10s;
+  const MoldHeader heartbeat{get_session(1), 2};
+  receiver_.on_packet(to_bytes(heartbeat), false, now_, 3s);
+  EXPECT_FALSE(receiver_.is_current(now_));
+  receiver_.on_packet(to_bytes(heartbeat), false, now_, 1s);
+  EXPECT_TRUE(receiver_.is_current(now_));
+}
+
+TEST_F(FeedReceiverTest, NewSessionIsCurrentOnlyOnceItsDirectoryIsComplete) {
+  send_packet(1, 1, 2);
+  EXPECT_FALSE(receiver_.is_current(now_));
+  send_system_event(1, itch::SystemCode::kFirstMessage, 2);
+  EXPECT_FALSE(receiver_.is_current(now_));
+  send_system_event(2, itch::SystemCode::kSystemOpen, 2);
+  EXPECT_TRUE(receiver_.is_current(now_));
+}
+
+TEST_F(FeedReceiverTest, LargeGapBehindAFreshSnapshotIsRequested) {
+  poll_after({});
+  send_packet(600'000, 600'000);
+  EXPECT_THAT(poll_after({}), ElementsAre("snapshot at 0"));
+  send_snapshot(3);
+  send_packet(1'200'000, 1'200'000);
+  EXPECT_THAT(poll_after({}), testing::Contains("request 3+26 at 0"));
+}
+
+struct CompleteFeedTest : FeedReceiverTest {
+  CompleteFeedTest() : FeedReceiverTest{{.uses_snapshots = false}} {}
+};
+
+TEST_F(CompleteFeedTest, DeliversTheEndOfADayBeforeTheNextDay) {
+  send_packet(1, 3);
+  send_packet(1, 2, 2);
+  EXPECT_FALSE(receiver_.is_current(now_));
+  EXPECT_THAT(poll_after({}), ElementsAre("1", "2", "request 3+26 at 0"));
+  send_system_event(3, itch::SystemCode::kLastMessage, 1);
+  send_packet(1, 2, 2);
+  EXPECT_THAT(actions_, ElementsAre("3", "reset", "1"));
 }
 
 TEST(BookOrderTableTest, EqualsAMapWhileOldOrdersAreDisplaced) {
