@@ -1,5 +1,7 @@
 #include "admin/queries/cluster_reader.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "admin/api/subject_errors.h"
 #include "stream/account_shards.h"
 #include "stream/client/range_fetcher.h"
@@ -158,6 +160,33 @@ ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequ
 }
 
 ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
+  auto copy = fetch_ledger_pages(min_sequence);
+  if (!copy || copy->first_sequence == copy->last_sequence) {
+    return copy;
+  }
+  std::vector<AccountLedger>& ledgers = copy->ledgers;
+  boost::unordered_flat_map<AccountId, std::size_t> indexes(ledgers.size());
+  for (std::size_t index = 0; index < ledgers.size(); ++index) {
+    indexes.emplace(ledgers[index].account_id, index);
+  }
+  const auto apply_events = [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      if (event.account_id == kNoAccount) {
+        continue;
+      }
+      const auto [entry, is_new] = indexes.try_emplace(event.account_id, ledgers.size());
+      if (is_new) {
+        ledgers.push_back(make_ledger({.id = event.account_id}, context_.genesis.generation));
+      }
+      std::ignore = apply_event(ledgers[entry->second], event);  // A later page has it already.
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(visit_range({copy->first_sequence, copy->last_sequence}, apply_events));
+  copy->first_sequence = copy->last_sequence;
+  return copy;
+}
+
+ApiResult<LedgerCopy> ClusterReader::fetch_ledger_pages(Sequence min_sequence) {
   LedgerCopy copy{.first_sequence = kMaxSequence};
   for (std::uint32_t shard = 0; shard < AccountShards{context_.config}.get_count(); ++shard) {
     const auto part = fetch_shard_ledgers(shard, min_sequence);
@@ -209,7 +238,24 @@ GatewayViews ClusterReader::fetch_views(
   return result;
 }
 
+// Totals that are equal in two consecutive reads held between them.
 std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_totals(
+    std::span<const AccountId> account_ids, std::size_t engine_count) {
+  constexpr int kMaxRepeatCount = 8;
+  auto totals = sum_engine_rows(account_ids, engine_count);
+  if (account_ids.size() != 1) {
+    return totals;
+  }
+  for (int count = 0; totals && count < kMaxRepeatCount; ++count) {
+    const auto previous_totals = std::exchange(totals, sum_engine_rows(account_ids, engine_count));
+    if (totals == previous_totals) {
+      return totals;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::map<AccountId, EngineTotals>> ClusterReader::sum_engine_rows(
     std::span<const AccountId> account_ids, std::size_t engine_count) {
   std::map<NodeId, std::span<const AccountId>> ids_by_node;
   for (std::size_t index = 0; index < engine_count; ++index) {

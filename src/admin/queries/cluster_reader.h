@@ -36,6 +36,8 @@ struct EngineTotals {
   MoneyCounter buy_counter;
   MoneyCounter sell_counter;
   std::uint32_t open_order_count = 0;
+
+  bool operator==(const EngineTotals&) const = default;
 };
 
 /// Blocking reads of the cluster's state, for one thread at a time. It has its own socket, so a
@@ -59,6 +61,9 @@ class ClusterReader {
   [[nodiscard]] ApiResult<ReferenceSnapshot> fetch_reference_events(Sequence after,
                                                                     Sequence min_sequence);
   [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger(AccountId account_id, Sequence min_sequence);
+  /// Each ledger is exact at its own sequence; see LedgerCopy.
+  [[nodiscard]] ApiResult<LedgerCopy> fetch_ledger_pages(Sequence min_sequence);
+  /// As fetch_ledger_pages, but replays the copy's range, so that all are exact at one sequence.
   [[nodiscard]] ApiResult<LedgerCopy> fetch_all_ledgers(Sequence min_sequence);
 
   /// Asks each gateway for its accounts, with one request in flight for each gateway. Only a view
@@ -67,6 +72,7 @@ class ClusterReader {
       const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence);
 
   /// Asks the first `engine_count` engines. Returns std::nullopt unless each supplies current rows.
+  /// The totals of a single account are those of one instant.
   [[nodiscard]] std::optional<std::map<AccountId, EngineTotals>> fetch_engine_totals(
       std::span<const AccountId> account_ids, std::size_t engine_count);
 
@@ -86,6 +92,9 @@ class ClusterReader {
       std::span<const OutcomeRequest> requests);
 
  private:
+  /// Each engine answers at its own time.
+  std::optional<std::map<AccountId, EngineTotals>> sum_engine_rows(
+      std::span<const AccountId> account_ids, std::size_t engine_count);
   ApiResult<LedgerCopy> fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence);
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
 

@@ -116,7 +116,8 @@ ApiResult<> FirmDirectory::copy_ledgers(Call& call) {
   constexpr Duration kMaxPause = 250ms;
   std::this_thread::sleep_for(copy_time_ - read_clocks().monotonic);
   const MonotonicTime start_time = read_clocks().monotonic;
-  const auto copy = fetch_all_ledgers(call);
+  const auto copy = call.begin_read().and_then(
+      [&](Sequence sequence) { return call.get_reader().fetch_ledger_pages(sequence); });
   KESTREL_RETURN_IF_ERROR(copy);
   for (const AccountLedger& ledger : copy->ledgers) {
     firm_ids_[ledger.account_id] = ledger.firm_id;
