@@ -334,6 +334,11 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
       {read_audited_requests(sources.audit_directories),
        sources.is_backup || has_quorum(sources.sequencer_directories), sources.is_backup});
   KESTREL_RETURN_IF_ERROR(state);
+  if (state->next_genesis.engine_count > deployment.cluster.engine_count) {
+    return make_error(
+        "the config has {} engines, but the market has {}; restore the removed engines",
+        deployment.cluster.engine_count, state->next_genesis.engine_count);
+  }
   const unsigned next_generation =
       std::max<unsigned>(genesis.generation, highest_generation->value_or(0)) + 1;
   // Skipped numbers are used up, and the last generation can be neither backed up nor followed.

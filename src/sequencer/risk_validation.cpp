@@ -188,8 +188,12 @@ RequestStatus complete_next_balance(StreamEvent& event, const ExchangeState& sta
 
 RequestStatus complete_position_limit(StreamEvent& event, const ExchangeState& state) {
   auto limit = event.get_body<PositionLimit>();
-  if (!state.find_ledger(limit.account_id)) {
+  const auto ledger = state.find_ledger(limit.account_id);
+  if (!ledger) {
     return kUnknownAccount;
+  }
+  if (ledger->is_closed && state.get_rule_version() >= RuleVersion::kRelease041) {
+    return kAccountClosed;
   }
   const Instrument* const instrument = state.get_reference_data().find_instrument(limit.symbol);
   if (instrument == nullptr && limit.symbol != Symbol{}) {

@@ -15,9 +15,15 @@ std::size_t get_engine_count(const Call& call) {
   return call.get_cluster().get_initial_deployment().cluster.engine_count;
 }
 
-/// Returns the engine count for default assignments. An earlier attempt may have had fewer engines.
-std::size_t select_default_engine_count(Call& call) {
-  return get_engine_count(call) - call.select_variant(get_engine_count(call));
+/// Returns the engine count for default assignments: the market's, which lacks an added engine
+/// until the next day. Another attempt may have had any other count.
+ApiResult<std::size_t> select_default_engine_count(Call& call) {
+  std::size_t market_count = 0;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data(
+      [&](const ReferenceData& data) { market_count = data.get_market_state().engine_count; }));
+  const std::size_t variant_index =
+      call.select_variant(1 + std::max(market_count, get_engine_count(call)));
+  return variant_index == 0 ? market_count : variant_index;
 }
 
 /// The sequencer refuses an absent engine, because a refusal here would not outlast its addition.
@@ -120,9 +126,12 @@ ApiResult<Json> add_instrument(Call& call) {
                           format_price(tick_size), format_price(reference_price));
   }
   const auto chosen_index = call.find_value<std::uint32_t>("engine");
-  const std::size_t engine_index =
-      chosen_index ? *chosen_index
-                   : XXH3_64bits(symbol.data(), symbol.size()) % select_default_engine_count(call);
+  std::size_t engine_index = chosen_index.value_or(0);
+  if (!chosen_index) {
+    const auto engine_count = select_default_engine_count(call);
+    KESTREL_RETURN_IF_ERROR(engine_count);
+    engine_index = XXH3_64bits(symbol.data(), symbol.size()) % *engine_count;
+  }
   if (engine_index >= kMaxEngineCount) {
     return make_api_error(kInvalidArgument, "engine: {} is not from 0 to {}", engine_index,
                           get_engine_count(call) - 1);
@@ -133,8 +142,10 @@ ApiResult<Json> add_instrument(Call& call) {
 }
 
 ApiResult<Json> import_instruments(Call& call) {
+  const auto default_count = select_default_engine_count(call);
+  KESTREL_RETURN_IF_ERROR(default_count);
   ImportFile file{call};
-  const auto instruments = load_instruments(file.make_source(), select_default_engine_count(call),
+  const auto instruments = load_instruments(file.make_source(), *default_count,
                                             file.make_row_recorder(), kMaxEngineCount);
   if (!instruments) {
     return make_api_error(kInvalidArgument, "{}", instruments.error().message);

@@ -207,8 +207,11 @@ HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
       .is_external = true};
   if (!is_query) {
     route.pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool;
-    route.max_body_bytes =
-        endpoint.kind == EndpointKind::kUpload ? kMaxUploadBytes : kMaxJsonBodyBytes;
+    const std::size_t max_value_size =
+        std::ranges::max(endpoint.parameters, {}, &Parameter::max_size).max_size;
+    route.max_body_bytes = endpoint.kind == EndpointKind::kUpload
+                               ? kMaxUploadBytes
+                               : std::max(kMaxJsonBodyBytes, 2 * max_value_size);
   }
   return route;
 }

@@ -11,8 +11,6 @@
 namespace kestrel::admin {
 namespace {
 
-constexpr std::size_t kMaxTextSize = 200;
-
 template <typename Integer>
 Result<> read_integer(const std::string& text, std::uint64_t max_value, Integer& result) {
   const auto value = parse_unsigned(text);
@@ -23,7 +21,7 @@ Result<> read_integer(const std::string& text, std::uint64_t max_value, Integer&
   return {};
 }
 
-Result<std::string> convert_to_text(const Json& value) {
+Result<std::string> convert_to_text(const Json& value, std::size_t max_size) {
   if (value.is_number_float()) {
     return make_error("a floating-point number is inexact; send a decimal string");
   }
@@ -31,8 +29,8 @@ Result<std::string> convert_to_text(const Json& value) {
     return make_error("expected a string, an integer or a boolean, not {}", value.type_name());
   }
   std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-  if (text.empty() || text.size() > kMaxTextSize) {
-    return make_error("expected 1 to {} bytes, not {}", kMaxTextSize, text.size());
+  if (text.empty() || text.size() > max_size) {
+    return make_error("expected 1 to {} bytes, not {}", max_size, text.size());
   }
   return text;
 }
@@ -96,7 +94,7 @@ Result<ArgumentValue> parse_value(const Parameter& parameter, const Json& value)
     return make_error("expected 1 to {} values, not {}", kMaxAccountsPerLogin, elements.size());
   }
   for (const Json& element : elements) {
-    const auto text = convert_to_text(element);
+    const auto text = convert_to_text(element, parameter.max_size);
     KESTREL_RETURN_IF_ERROR(text);
     KESTREL_RETURN_IF_ERROR(std::visit(ValueReader{*text, parameter.choices}, result));
   }

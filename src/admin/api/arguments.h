@@ -24,7 +24,8 @@ struct Parameter {
   const char* help = "";
   bool is_required = false;
   std::span<const std::string_view> choices;
-  bool is_flag = false;  // A boolean whose command-line option takes no value.
+  bool is_flag = false;        // A boolean whose command-line option takes no value.
+  std::size_t max_size = 200;  // Of each value's text.
 };
 
 /// The validated arguments of one call.

@@ -8,6 +8,9 @@ std::string_view describe_capacity(EventType type) {
   if (type == EventType::kSymbolRestricted) {
     return "the account has the maximum of 32 restricted symbols";
   }
+  if (type == EventType::kBreakOrdered) {
+    return "the day has the maximum of 30,000 trade breaks";
+  }
   if (type == EventType::kAccountBound) {
     return "the login has the maximum of 256 accounts";
   }

@@ -13,6 +13,7 @@ namespace {
 using enum EndpointKind;
 
 constexpr bool kRequired = true;
+constexpr std::size_t kMaxMovesSize = UINT16_MAX * std::size("ABCDEFGH=63");  // Every instrument.
 
 Parameter make_flag(const char* name, const char* help) {
   return {.name = name, .prototype = false, .help = help, .is_flag = true};
@@ -355,7 +356,11 @@ std::vector<Endpoint> make_instrument_endpoints() {
        kSetting,
        kAdministerVenue,
        move_instruments,
-       {{"moves", std::string{}, "SYMBOL=ENGINE, separated by spaces", kRequired}}},
+       {{.name = "moves",
+         .prototype = std::string{},
+         .help = "SYMBOL=ENGINE, separated by spaces",
+         .is_required = kRequired,
+         .max_size = kMaxMovesSize}}},
       {"list", "List instruments", kQuery, kViewMarket, list_instruments},
   };
 }

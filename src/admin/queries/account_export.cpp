@@ -69,10 +69,18 @@ void append_row(const AccountLedger& ledger, const LoginCells& logins, const Ref
 
 }  // namespace
 
+bool is_relisted(InstrumentId instrument_id, const ReferenceData& data) {
+  const Instrument* const instrument = data.find_instrument(instrument_id);
+  return instrument != nullptr && instrument->is_delisted() &&
+         data.find_instrument(instrument->symbol) != nullptr;
+}
+
 std::string format_restricted_symbols(const AccountLedger& ledger, const ReferenceData& data) {
   std::set<std::string_view> symbols;
   for (const auto id : std::span{ledger.restricted_instruments}.first(ledger.restricted_count)) {
-    symbols.insert(trim_text(data.find_instrument(id)->symbol));
+    if (!is_relisted(id, data)) {
+      symbols.insert(trim_text(data.find_instrument(id)->symbol));
+    }
   }
   return escape_formula(fmt::to_string(fmt::join(symbols, " ")));
 }

@@ -81,6 +81,15 @@ auto make_unavailable_error(std::size_t engine_index) {
   return make_api_error(kUnavailable, "no replica of engine {} serves its feed", engine_index);
 }
 
+ApiResult<bool> has_symbol(Call& call, EngineId engine_id, const std::string& symbol) {
+  bool is_owner = false;
+  const auto find_owner = [&](const ReferenceData& data) {
+    const Instrument* const instrument = data.find_instrument(pad_text<Symbol>(symbol).value());
+    is_owner = instrument != nullptr && instrument->engine_id == engine_id;
+  };
+  return call.visit_reference_data(find_owner).map([&](Sequence) { return is_owner; });
+}
+
 Json describe_feed(const Deployment& deployment, EngineId engine_id) {
   std::vector<FeedReplica> replicas = fetch_replicas(deployment, engine_id);
   if (replicas.empty() || !replicas[0].status.is_object()) {
@@ -129,14 +138,16 @@ ApiResult<Json> list_feeds(Call& call) {
 
 ApiResult<Json> list_prices(Call& call) {
   KESTREL_RETURN_IF_ERROR(check_feed_enabled(call));
-  std::vector<Json> prices;
+  std::multimap<std::string, std::pair<EngineId, Json>> rows_by_symbol;
   std::vector<std::size_t> unavailable_engines;
   const auto query_prices = [](const Deployment& deployment, EngineId engine_id) {
     return query_engine(deployment, engine_id, kFeedPricesPath);
   };
   for (std::size_t index = 0; const Json& rows : query_engines(call, query_prices)) {
     if (rows.is_array()) {
-      prices.insert(prices.end(), rows.begin(), rows.end());
+      for (const Json& row : rows) {
+        rows_by_symbol.emplace(row.at("symbol"), std::pair{static_cast<EngineId>(index), row});
+      }
     } else if (call.find_value<bool>("partial").value_or(false)) {
       unavailable_engines.push_back(index);
     } else {
@@ -144,8 +155,16 @@ ApiResult<Json> list_prices(Call& call) {
     }
     ++index;
   }
-  std::ranges::sort(prices, {}, [](const Json& row) -> const Json& { return row["symbol"]; });
-  Json result{{"prices", prices}};
+  Json result{{"prices", Json::array()}};
+  for (const auto& [symbol, entry] : rows_by_symbol) {
+    // An engine that has lost a symbol lists it until its next session.
+    const auto is_owner =
+        rows_by_symbol.count(symbol) == 1 ? true : has_symbol(call, entry.first, symbol);
+    KESTREL_RETURN_IF_ERROR(is_owner);
+    if (*is_owner) {
+      result["prices"].push_back(entry.second);
+    }
+  }
   if (!unavailable_engines.empty()) {
     result["unavailable_engines"] = unavailable_engines;
   }

@@ -47,6 +47,11 @@ std::vector<ouch::TradingStatus> StatusBoard::list_statuses() {
     update_status(instrument.id);
   }
   std::vector<ouch::TradingStatus> statuses;
+  statuses.reserve(delisted_symbols_.size());
+  // A client takes an omitted symbol for one that is trading.
+  for (const Symbol& symbol : delisted_symbols_) {
+    statuses.push_back({.symbol = symbol, .state = kClosed});
+  }
   std::ranges::copy_if(statuses_, std::back_inserter(statuses),
                        [](const ouch::TradingStatus& status) { return status.state != kTrading; });
   statuses.emplace_back();
