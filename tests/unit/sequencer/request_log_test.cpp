@@ -40,6 +40,13 @@ TEST(RequestLogTest, FullTableRefusesOnlyItsOwnKindAndEvictsNothing) {
   EXPECT_EQ(log.check_new_id(make_request(6, 131)), kOk);
 }
 
+/// Expected to fail: request-id-capacity in journal/bugs.
+TEST(RequestLogTest, KnownBugChosenIdIsAcceptedAfterTheCapacity) {
+  RequestLog log{{}, 1};
+  log.add_request(make_request(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.check_new_id(make_request(2)), kOk), "kOk");
+}
+
 TEST(RequestLogTest, FrozenFilterRefusesOnlyTransfersWithChosenIds) {
   const RequestLog log{{.expired_transfer_filter = {UINT64_MAX}}};
   EXPECT_EQ(log.check_new_id({.is_transfer = true}), kRequestIdExpired);

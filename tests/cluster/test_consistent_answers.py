@@ -1,0 +1,237 @@
+"""Tests that an answer describes one current state, and only the controls that are in effect."""
+
+import json
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from kestrel_client import Client, Executed, SessionConfig, TradingStatus
+from support.recovery import expect_failure, start_new_generation
+from support.risk_desk import RiskDesk
+from support.session import SYMBOLS, get_credentials, open_session
+from support.waiting import TIMEOUT_SECONDS, wait_until
+from test_request_outcomes import execute_match, post_action
+
+
+def mark_open_bug(reason, is_transient=False):
+    """A transient wrong answer ends after a few seconds, so a stalled host can miss it."""
+    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=not is_transient)
+
+
+def fail_unless_equal(actual, expected):
+    if actual != expected:
+        pytest.fail(f"expected {expected}, got {actual}")
+
+
+@pytest.fixture
+def cluster(start_exchange):
+    return start_exchange()
+
+
+def add_engine(cluster, skipped_node_name=None):
+    cluster.run_command("add-engine", "--on", "local")
+    for subcommand in ["reload", "up"]:
+        cluster.run_command(subcommand)
+    cluster.run_command("restart", *(name for name in cluster.nodes if name != skipped_node_name))
+
+
+def test_credit_is_conserved_while_it_moves_between_shards(start_exchange):
+    cluster = start_exchange(options=["--account-services=4"])
+    desk, node = RiskDesk(cluster), cluster.nodes["admin-0"]
+    desk.run_command("firm create NORTH")
+    for account_id in (1, 2):
+        desk.run_command("account set-firm", account_id, "NORTH")
+        desk.run_command("account kill", account_id)  # Its withdrawals then need no gateway.
+    for index in (1, 3):  # The second shard is read later.
+        cluster.nodes[f"account-service-{index}"].set_fault_rules(
+            {"kinds": ["snapshot_request"], "delay_ms": 20})
+    is_done = threading.Event()
+
+    def move_credit():
+        while not is_done.is_set():
+            values = {"account_id": 1, "to_account_id": 2, "amount": "0.0001",
+                      "request_id": str(uuid.uuid4())}
+            assert post_action(node, "firm move-credit", values)[0] == 200
+
+    with ThreadPoolExecutor() as executor:
+        mover = executor.submit(move_credit)
+        try:
+            credits = {desk.fetch_json("firm show NORTH")["credit"] for _ in range(20)}
+        finally:
+            is_done.set()
+        mover.result()
+    assert credits == {"2000000.0000"}
+
+
+def test_exposure_from_the_engines_is_that_of_one_instant(cluster, desk):
+    desk.apply_action("account set-mode 1 net")
+    session = open_session(cluster)
+    session.enter_order(10, symbol=SYMBOLS[1])
+    open_session(cluster, 2, 1).enter_order(10)
+    for prefix in ("gateway", "engine-0"):
+        cluster.set_fault_rules(prefix, {"kinds": ["exposure_request"], "drop": 1})
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(desk.fetch_json, "account show 1")
+        # By its third request, engine 1 has usually answered.
+        wait_until(lambda: sum(cluster.fetch_metrics("engine-0", "fault_dropped_total")) >= 3,
+                   "the query of the engines")
+        session.enter_order(10, symbol=SYMBOLS[1])
+        session.execute_order(10, side="S")
+        cluster.set_fault_rules("engine-0")
+        assert query.result()["buy_exposure"] in ("1000.0000", "2000.0000", None)
+
+
+@mark_open_bug("account_show_reports_canceled_orders: a gateway's view has no read barrier",
+               is_transient=True)
+def test_account_has_no_reservation_after_a_confirmed_cancel(cluster, desk):
+    session = open_session(cluster)
+    session.enter_order(10)
+    cluster.gateways[0].set_fault_rules({"sources": ["engine"], "drop": 1})
+    desk.apply_action("account cancel-orders 1")
+    fail_unless_equal(desk.fetch_json("account show 1")["reserved"] or "0.0000", "0.0000")
+
+
+@mark_open_bug("market_depth_shows_canceled_order: the feed's book has no read barrier",
+               is_transient=True)
+def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):
+    session = open_session(cluster)
+    session.enter_order(10)
+    leader = cluster.find_leader("engine-0")
+    backups = set(cluster.get_nodes("engine-0")) - {leader}
+    wait_until(lambda: json.loads(leader.send_request(
+        "GET", "/internal/v1/feed/depth?symbol=SYM000&levels=1")[1])["bids"], "the leader's book")
+    leader.set_fault_rules({"drop": 1})
+    for node in backups:
+        node.set_fault_rules({"sources": [leader.name], "drop": 1})
+    desk.run_command("account cancel-orders 1")
+    for node in backups:
+        node.pause()
+    _, text = cluster.nodes["admin-0"].send_request("GET", "/api/v1/market/depth?symbol=SYM000")
+    fail_unless_equal(json.loads(text).get("bids", []), [])
+
+
+@mark_open_bug("set_balance_counts_fill_twice: a later fill is added to an earlier open amount")
+def test_lowered_balance_retains_a_filled_order_once(cluster, desk):
+    buyer, seller = open_session(cluster), open_session(cluster, 2)
+    buyer.enter_order(50)
+    for node in cluster.get_nodes("engine-1"):
+        node.pause()
+    command = "account set-balance 1 0 --request-id lower"
+    wait_until(lambda: "not yet confirmed by engine-1" in desk.run_command(
+        command + " --timeout 1", expected_exit_code=2).stderr, "engine 0's report")
+    seller.execute_order(50, side="S")
+    buyer.expect_report(Executed)
+    wait_until(lambda: len(desk.export_trades()) == 2, "the trade")
+    for node in cluster.get_nodes("engine-1"):
+        node.resume()
+    desk.run_command(command)
+    fail_unless_equal(desk.fetch_json("account show 1")["credit"], "5000.0000")
+
+
+@mark_open_bug("superseded-in-doubt: a generation starts without the issue times")
+def test_action_without_a_later_one_is_not_superseded(cluster, desk):
+    values = {"username": "U00001", "enabled": True,
+              "issue_time": desk.fetch_json("action time")["issue_time"]}
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    fail_unless_equal(post_action(cluster.nodes["admin-0"], "login update", values)[0], 200)
+
+
+@mark_open_bug("request-id-is-secret: any administrator's repeat returns the password")
+def test_another_operators_repeat_does_not_return_a_password(desk):
+    command = f"login reset-password U00001 --request-id {uuid.uuid4()}"
+    desk.run_command(command)
+    fail_unless_equal(desk.create_operator("bob", "admin").fetch_json(command)["password"], None)
+
+
+@mark_open_bug("relisted_symbol_shows_void_controls: `account show` still lists them")
+def test_controls_of_a_delisted_instrument_are_not_shown_for_its_successor(desk):
+    def list_controls():
+        account = desk.fetch_json("account show 1")
+        return (account["restricted_symbols"], len(account["position_limits"]),
+                "SYM000" in desk.run_command("account export").stdout)
+
+    def set_controls():
+        desk.run_command("account restrict 1 SYM000")
+        desk.run_command("account set-position-limit 1 --symbol SYM000 --max-long 1")
+
+    set_controls()
+    desk.end_day()
+    desk.run_command("instrument delist SYM000")
+    desk.run_command("instrument add SYM000 1 100")
+    assert not list_controls()[2]
+    fail_unless_equal(list_controls(), ([], 0, False))
+    set_controls()
+    assert list_controls() == (["SYM000"], 1, True)
+
+
+def test_new_session_lists_a_delisted_symbol_as_closed(cluster, desk):
+    desk.end_day()
+    desk.apply_action("instrument delist SYM000")
+    desk.start_day()
+    desk.apply_action("instrument halt SYM001")
+    config = SessionConfig(login_timeout=TIMEOUT_SECONDS, reports_trading_status=True)
+    with Client(cluster.gateway_addresses, *get_credentials(cluster, 9), config=config) as client:
+        status = client.wait_for_event(TradingStatus, TIMEOUT_SECONDS)
+    assert (status.symbol, status.state) == ("SYM000", "C")
+
+
+def test_prices_list_a_moved_symbol_once(cluster, desk):
+    execute_match(cluster)
+    desk.end_day()
+    desk.run_command("instrument move SYM000=1")
+    wait_until(lambda: cluster.nodes["admin-0"].send_request(
+        "GET", "/api/v1/market/depth?symbol=SYM000")[0] == 200, "the new engine's feed")
+    symbols = [row["symbol"] for row in desk.fetch_json("market prices")["prices"]]
+    assert symbols == sorted(set(symbols)) and "SYM000" in symbols
+
+
+def test_closed_account_takes_no_position_limit(desk):
+    desk.run_command("account kill 1")
+    desk.run_command("account close 1")
+    desk.expect_refusal("account_closed", "account set-position-limit 1 --max-long 1")
+
+
+def test_one_action_moves_thousands_of_instruments(desk, tmp_path):
+    symbols = [f"NEW{index:05}" for index in range(2000)]
+    path = tmp_path / "instruments.csv"
+    path.write_text("symbol,tick_size,reference_price,engine\n"
+                    + "".join(f"{symbol},1,100,0\n" for symbol in symbols))
+    desk.run_command("instrument import", path)
+    desk.end_day()
+    desk.run_command("instrument move", " ".join(f"{symbol}=1" for symbol in symbols))
+    assert {row["engine"] for row in desk.fetch_json("instrument list")["instruments"]
+            if row["symbol"].startswith("NEW")} == {1}
+
+
+def test_default_engine_of_an_instrument_is_one_that_the_market_has(cluster, desk):
+    add_engine(cluster)
+    commands = [f"instrument add NEW{index} 1 100 --request-id add-{index}" for index in range(10)]
+    replies = [desk.fetch_json(command) for command in commands]
+    desk.end_day()
+    desk.start_day()
+    assert [desk.fetch_json(command) for command in commands] == [
+        reply | {"duplicate": True} for reply in replies]
+
+
+def test_new_generation_refuses_a_config_without_an_engine_of_the_market(cluster, desk):
+    add_engine(cluster)
+    desk.end_day()
+    desk.start_day()
+    cluster.run_command("down")
+    text = cluster.config_path.read_text()
+    cluster.config_path.write_text(text.partition('[[nodes]]\nname = "engine-2-0"')[0])
+    assert "the market has 3" in expect_failure("new-generation", cluster.directory,
+                                                "--accept-data-loss")
+    cluster.config_path.write_text(text)
+    cluster.start_nodes()
+
+
+@mark_open_bug("add-engine-stops-nodes: the open does not ask the nodes for their engine counts")
+def test_day_does_not_start_while_a_gateway_lacks_an_added_engine(cluster, desk):
+    add_engine(cluster, skipped_node_name="gateway-1")
+    desk.end_day()
+    status, _ = post_action(cluster.nodes["admin-0"], "day start", {"day_number": 2})
+    fail_unless_equal(status, 409)
