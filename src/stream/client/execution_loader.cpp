@@ -61,6 +61,29 @@ bool may_have_earlier_executions(const Genesis& genesis, AccountId account_id,
       });
 }
 
+/// Returns whether `cursor` counts an execution that a restore or a new generation has voided.
+bool has_voided_executions(const Genesis& genesis, AccountId account_id,
+                           std::span<const std::uint64_t> cursor) {
+  const std::uint8_t generation = find_generation(cursor);
+  std::span<const ExecutionTotal> totals;
+  if (!is_abandoned_generation(genesis, generation)) {
+    const auto& last_sequences = genesis.previous_last_sequences;
+    if (generation == last_sequences.size() ||
+        !has_totals(genesis, get_generation(last_sequences[generation]))) {
+      return false;
+    }
+    totals = find_totals(genesis, get_generation(last_sequences[generation]), account_id);
+  }
+  for (std::size_t index = 0; index < cursor.size(); ++index) {
+    const auto total =
+        std::ranges::find(totals, static_cast<EngineId>(index), &ExecutionTotal::engine_id);
+    if (get_seen_count(cursor, index, generation) > (total == totals.end() ? 0 : total->count)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// A maker's report directly precedes its taker's, which a self-trade puts on the same chain.
 bool has_last_match(const auto& engine, Sequence read_sequence) {
   return engine.last_match_sequence != Sequence{} &&
@@ -134,6 +157,7 @@ void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Seq
                          (may_have_earlier_executions(genesis_, account_id, generation) ||
                           (generation > get_cursor_generation() &&
                            std::ranges::any_of(positions, &ExecutionPosition::execution_count)));
+  replay.is_incomplete |= has_voided_executions(genesis_, account_id, cursor);
   replay.needs_walk = generation >= get_cursor_generation() && !replay.engines.empty();
   if (generation < get_cursor_generation()) {
     const Sequence last = genesis_.previous_last_sequences[generation];
