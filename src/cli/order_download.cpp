@@ -15,6 +15,7 @@ namespace kestrel::admin {
 namespace {
 
 constexpr Duration kFollowInterval = 50ms;
+constexpr Duration kMinSwitchInterval = 2s;  // The next node may be down, which takes time.
 
 Result<> write_pages(ApiClient& client, const Endpoint& endpoint, Json values, std::FILE* output) {
   const auto start_request = [&] {
@@ -24,6 +25,7 @@ Result<> write_pages(ApiClient& client, const Endpoint& endpoint, Json values, s
   };
   ProgressReporter progress;
   std::uint64_t size = 0;
+  MonotonicTime switch_time;
   for (auto request = start_request(); request.valid();) {
     const Result<HttpResponse> page = request.get();
     KESTREL_RETURN_IF_ERROR(page);
@@ -39,6 +41,11 @@ Result<> write_pages(ApiClient& client, const Endpoint& endpoint, Json values, s
     }
     if (const std::string warning = page->get_header_value(kWarningHeader); !warning.empty()) {
       progress.report_progress(warning);
+      // The fault may be in this node's link to the engine.
+      if (const MonotonicTime now = read_clocks().monotonic; is_waiting && now >= switch_time) {
+        client.select_next_node();
+        switch_time = now + kMinSwitchInterval;
+      }
     }
     size += page->body.size();
     if (std::fwrite(page->body.data(), 1, page->body.size(), output) != page->body.size() ||

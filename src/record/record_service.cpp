@@ -164,14 +164,15 @@ Result<RecordStatus> RecordService::fetch_status(bool should_confirm_leader) {
       return;
     }
     const MessageQueue& reports = node_.get_sequencer_queue();
+    const std::uint64_t synced_index = replica_.get_log().get_store().get_synced_cursor().index;
     // Until a truncation is synced, the files may have entries that were never committed.
-    status = {.readable_index = std::min(replica_.get_applied_index(),
-                                         replica_.get_log().get_store().get_synced_cursor().index),
+    status = {.readable_index = std::min(replica_.get_applied_index(), synced_index),
               .reports = {reports.get_end_count(), reports.get_begin_count()},
               .is_serving = replica_.is_serving(),
               .is_leader = replica_.is_leader(),
               .is_responder = replica_.is_responder(),
-              .has_unfinished_command = node_.get_engine().has_unfinished_command()};
+              .has_unfinished_command = node_.get_engine().has_unfinished_command(),
+              .is_sync_stalled = detect_sync_stall(synced_index)};
     if (replica_.is_serving() && should_confirm_leader) {
       const ClockReading now = read_clocks();
       replica_.request_heartbeat(now);
@@ -179,6 +180,16 @@ Result<RecordStatus> RecordService::fetch_status(bool should_confirm_leader) {
     }
   });
   return status ? Result<RecordStatus>{*status} : make_error("the replica's log is not open");
+}
+
+bool RecordService::detect_sync_stall(std::uint64_t synced_index) {
+  constexpr Duration kSyncStallTimeout = 500ms;
+  const MonotonicTime now = read_clocks().monotonic;
+  if (synced_index >= unsynced_index_) {
+    unsynced_index_ = replica_.get_applied_index();
+    unsynced_time_ = now;
+  }
+  return now - unsynced_time_ >= kSyncStallTimeout;
 }
 
 Result<std::uint64_t> RecordService::wait_for_readable_index(const RecordQuery& query) {

@@ -24,6 +24,9 @@ class RecordService {
   void add_routes(HttpRouter& router);
   /// Fails unless the replica's files are usable.
   [[nodiscard]] Result<RecordStatus> fetch_status(bool should_confirm_leader = false);
+  /// Returns whether calls have seen `synced_index` lag for kSyncStallTimeout. Call it on the event
+  /// loop's thread.
+  [[nodiscard]] bool detect_sync_stall(std::uint64_t synced_index);
   /// Waits briefly for the log's sync to reach `query.last_index`.
   [[nodiscard]] Result<std::uint64_t> wait_for_readable_index(const RecordQuery& query);
   [[nodiscard]] Result<std::string> serve_page(const ReceivedRequest& request, bool is_open_orders);
@@ -40,6 +43,10 @@ class RecordService {
   EngineNode& node_;
   Replica& replica_ = node_.get_replica();
   const std::shared_ptr<RecordStore> store_;  // Shared with the Disk, which outlives the service.
+
+  /// An applied index that was not yet synced, and when detect_sync_stall saw that.
+  std::uint64_t unsynced_index_ = 0;
+  MonotonicTime unsynced_time_;
 
   std::mutex reader_mutex_;
   RecordReader reader_{runtime_.get_context(), *store_};

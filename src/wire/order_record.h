@@ -84,7 +84,8 @@ struct RecordStatus {
   Flag is_leader = false;
   Flag is_responder = false;
   Flag has_unfinished_command = false;  // `reports` then lacks a part of the last applied entry.
-  std::array<std::uint8_t, 4> padding{};
+  Flag is_sync_stalled = false;         // So `readable_index` stands still. False in release 0.4.0.
+  std::array<std::uint8_t, 3> padding{};
 };
 
 inline constexpr std::uint64_t kNoLastIndex = UINT64_MAX;

@@ -118,6 +118,11 @@ Result<HttpResponse> ApiClient::call_ordered_endpoint(const Endpoint& endpoint, 
   return client.call_endpoint(endpoint, values, upload);
 }
 
+void ApiClient::select_next_node() {
+  const std::atomic_ref index{url_index_};
+  index.store((index.load() + 1) % options_.urls.size());
+}
+
 Result<std::string> ApiClient::find_console_url() {
   KESTREL_RETURN_IF_ERROR(send_request({"HEAD", "/"}, Duration::max()));
   std::string suffix = format_target("/", {{"token", options_.token}});

@@ -29,6 +29,9 @@ class ApiClient {
   [[nodiscard]] Result<HttpResponse> call_ordered_endpoint(const Endpoint& endpoint, Json& values,
                                                            const std::string& upload = {});
 
+  /// Makes the next call start at another node than the one that answered last.
+  void select_next_node();
+
   /// Returns the console's address at a responding node. The token is in the URL fragment, which a
   /// browser does not send.
   [[nodiscard]] Result<std::string> find_console_url();

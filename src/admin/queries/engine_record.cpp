@@ -65,7 +65,7 @@ ApiResult<> EngineRecord::wait_for_sequenced_trades() {
 
 ApiResult<std::uint64_t> EngineRecord::fetch_readable_index() {
   auto status = fetch_status(replica_index_, /*should_confirm_leader=*/false);
-  if (!status || !status->is_serving) {
+  if (!status || !status->is_serving || status->is_sync_stalled) {
     const Statuses statuses = fetch_statuses(/*should_confirm_leader=*/false);
     select_standby(statuses);
     status = statuses[replica_index_];
@@ -136,9 +136,9 @@ EngineRecord::Statuses EngineRecord::fetch_statuses(bool should_confirm_leader) 
 
 void EngineRecord::select_standby(const Statuses& statuses) {
   const auto get_rank = [](const std::optional<RecordStatus>& status) {
-    return !status ? std::tuple{false, false, false, false}
-                   : std::tuple{true, bool{status->is_serving}, !status->is_leader,
-                                !status->is_responder};
+    return !status ? std::tuple{false, false, false, false, false}
+                   : std::tuple{true, bool{status->is_serving}, !status->is_sync_stalled,
+                                !status->is_leader, !status->is_responder};
   };
   replica_index_ = std::ranges::max_element(statuses, {}, get_rank) - statuses.begin();
 }
