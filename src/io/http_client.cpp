@@ -12,6 +12,7 @@
 #include <optional>
 #include <regex>
 #include <thread>
+#include <utility>
 
 #include "config/secrets.h"
 #include "core/assert.h"
@@ -43,6 +44,25 @@ struct AttemptResult {
   bool may_have_arrived = true;  // False if no connection was established.
 };
 
+/// Gives `context` the default authorities. Parsing a distribution's file takes tens of
+/// milliseconds, so the requests of each kTrustStoreLifetime share one copy.
+void set_trust_store(SSL_CTX* context) {
+  constexpr Duration kTrustStoreLifetime = 10s;
+  static std::mutex mutex;
+  static X509_STORE* store = nullptr;  // Never freed at exit, when a thread may still use it.
+  static MonotonicTime load_time;
+  const std::scoped_lock lock{mutex};
+  if (const MonotonicTime now = read_clocks().monotonic;
+      store == nullptr || now - load_time >= kTrustStoreLifetime) {
+    SSL_CTX_set_default_verify_paths(context);
+    X509_STORE_free(std::exchange(store, SSL_CTX_get_cert_store(context)));
+    X509_STORE_up_ref(store);
+    load_time = now;
+  } else {
+    SSL_CTX_set1_cert_store(context, store);
+  }
+}
+
 /// Has OpenSSL verify the server's certificate for the host of `url`. The HTTP library's own check
 /// accepts a Common Name beside other alternative names, and a wildcard in any label.
 void require_certificate(SSL_CTX* context, std::string_view url) {
@@ -52,7 +72,7 @@ void require_certificate(SSL_CTX* context, std::string_view url) {
   const bool has_host = X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) == 1 ||
                         X509_VERIFY_PARAM_set1_host(parameters, host.c_str(), host.size()) == 1;
   KESTREL_ASSERT(has_host && !host.empty(), "cannot verify certificates for host \"{}\"", host);
-  SSL_CTX_set_default_verify_paths(context);
+  set_trust_store(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
 }
 
