@@ -32,7 +32,7 @@ void AccountSession::on_session_resume() {
   for (const OrderId order_id : client_.get_orders(index_).list_unanswered_ids()) {
     if (const std::optional<Order> order = store_.find_open_order(order_id)) {
       const OrderTerms& terms = order_id == order->terms.order_id ? order->terms : order->new_terms;
-      client_.label_request({false, index_, order_id, terms.client_order_id});
+      label_order(order_id, terms);
     }
   }
   for (const Order& order : store_.load_amended_orders()) {
@@ -79,6 +79,12 @@ void AccountSession::observe_report(const ouch::Executed& report) {
 
 void AccountSession::on_poll() {
   const MonotonicTime now = context_.adapter.now.monotonic;
+  // The tracker applies an earlier connection's filters only once every engine has answered.
+  if (std::exchange(is_first_poll_, false) && !client_.is_account_ready(index_)) {
+    for (const Message& filter : store_.get_import_filters()) {
+      submit_mass_cancel(filter, OrderId{});
+    }
+  }
   tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance(index_).has_value();
@@ -98,13 +104,42 @@ MonotonicTime AccountSession::get_poll_deadline() const {
   return is_epoch_query_due_ && !is_market_closed_ ? epoch_query_time_ : MonotonicTime::max();
 }
 
+void AccountSession::label_order(OrderId order_id, const OrderTerms& terms) {
+  client_.label_request({false, index_, order_id, make_label_text(terms.client_order_id)});
+}
+
 void AccountSession::label_cancel(const Order& order, OrderId order_id) {
   if (order.has_pending_cancel()) {
-    client_.label_request({true, index_, order_id, order.cancel_client_order_id});
+    client_.label_request({true, index_, order_id, make_label_text(order.cancel_client_order_id)});
   } else if (order.has_pending_reduction() && !order.is_mass_canceled) {
-    client_.label_request(
-        {true, index_, order_id, order.new_terms.client_order_id, order.new_terms.quantity});
+    client_.label_request({true, index_, order_id, make_label_text(order.new_terms.client_order_id),
+                           order.new_terms.quantity});
   }
+}
+
+OrderId AccountSession::submit_mass_cancel(const Message& filter, OrderId order_id) {
+  const Symbol symbol = pad_text<Symbol>(get_field(filter, Tag::kSymbol)).value();
+  OrderId last_order_id{};
+  const auto submit_request = [&](std::optional<Side> side) {
+    // During a recovery, the library uses no id and cancels each order as it is restated.
+    const auto result = client_.cancel_orders(
+        {.order_id = order_id, .symbol = symbol, .account_index = index_, .side_filter = side});
+    if (result.value_or(OrderId{}) != OrderId{}) {
+      last_order_id = *result;
+      store_.use_order_id(last_order_id);
+      order_id = store_.get_next_order_id();
+    }
+  };
+  if (!filter.contains(Tag::kSide)) {
+    submit_request(std::nullopt);
+    return last_order_id;
+  }
+  for (const Side side : {Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt}) {
+    if (matches_side_filter(side, filter)) {
+      submit_request(side);
+    }
+  }
+  return last_order_id;
 }
 
 Quantity AccountSession::get_executed_quantity(const ClientOrder& order) const {

@@ -39,6 +39,13 @@ class AccountSession final : OrderTracker::Output {
   void on_poll();
   [[nodiscard]] MonotonicTime get_poll_deadline() const;
 
+  /// Gives the next Enter or Replace with `order_id` the ClOrdID of `terms`.
+  void label_order(OrderId order_id, const OrderTerms& terms);
+  /// Clears the book at once, whatever its size, with UserRefNums from `order_id` on. Returns the
+  /// last one, or 0 if it has used none. It may be lost or refused: the tracker's single cancels,
+  /// which follow in slices, are the ones that survive a failure.
+  OrderId submit_mass_cancel(const Message& filter, OrderId order_id);
+
   [[nodiscard]] std::uint8_t get_index() const { return index_; }
   [[nodiscard]] AccountId get_id() const { return id_; }
   [[nodiscard]] LoginStore& get_store() { return store_; }
@@ -74,6 +81,7 @@ class AccountSession final : OrderTracker::Output {
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
   bool is_day_requested_ = false;
+  bool is_first_poll_ = true;
 };
 
 }  // namespace kestrel::fix

@@ -96,6 +96,11 @@ void AccountSet::process_slice() {
     if (!is_mass_cancel_pending || account->get_tracker().has_mass_cancel()) {
       account->get_tracker().process_slice(slice_size);
     }
+    if (const auto filter = account->get_tracker().find_symbol_check()) {
+      skip_used_order_ids();
+      account->get_tracker().on_symbol_check_sent(
+          account->submit_mass_cancel(*filter, get_next_order_id(*account)));
+    }
     if (LoginStore& store = account->get_store();
         !has_deleted_rows && store.may_have_expired_rows()) {
       store.delete_expired_rows();
@@ -107,6 +112,12 @@ void AccountSet::process_slice() {
 void AccountSet::save_state() {
   for (const auto& account : accounts_) {
     account->get_store().save_state();
+  }
+}
+
+void AccountSet::stop_reports() {
+  for (const auto& account : accounts_) {
+    account->get_tracker().stop_reports();
   }
 }
 
@@ -228,6 +239,10 @@ void AccountSet::on_rejected(const ouch::Rejected& report) {
     state_ = std::max(state_, State::kIncomplete);
   }
   call_tracker<&OrderTracker::on_rejected>(report.account_index, report);
+}
+
+void AccountSet::on_mass_cancel_received(const ouch::MassCancelResponse& report) {
+  call_tracker<&OrderTracker::on_mass_cancel_received>(report.account_index, report);
 }
 
 void AccountSet::on_system_event(const ouch::SystemEvent& report) {

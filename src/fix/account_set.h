@@ -35,6 +35,8 @@ class AccountSet final : public ClientListener {
   void process_slice();
   /// Must precede each commit.
   void save_state();
+  /// See OrderTracker::stop_reports.
+  void stop_reports();
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] std::size_t get_size() const { return accounts_.size(); }
@@ -71,6 +73,7 @@ class AccountSet final : public ClientListener {
   void on_canceled(const ouch::Canceled& report) override;
   void on_modified(const ouch::Modified& report) override;
   void on_rejected(const ouch::Rejected& report) override;
+  void on_mass_cancel_received(const ouch::MassCancelResponse& report) override;
   void on_executed(const ouch::Executed& report) override;
   void on_trade_broken(const ouch::BrokenTrade& report) override;
   void on_system_event(const ouch::SystemEvent& report) override;

@@ -141,6 +141,20 @@ constexpr const char* kConvertVersion5Tables = R"(
     PRIMARY KEY (username, day_index, execution_id)) WITHOUT ROWID;
 )";
 
+// These have no schema version, so that an adapter of 0.4.0 still opens the file.
+constexpr const char* kUnversionedTables = R"(
+  CREATE TABLE IF NOT EXISTS drop_copy_accounts (
+    username, account_id, PRIMARY KEY (username, account_id)) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS drop_copy_runs (
+    username PRIMARY KEY, run_number, generation, first_number) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS record_labels (
+    run_name, engine_index, order_key, entry_index, username, text,
+    PRIMARY KEY (run_name, engine_index, order_key)) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS confirmed_cancels (
+    username, order_key, PRIMARY KEY (username, order_key)) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS min_order_id (order_id);
+)";
+
 constexpr char kFieldDelimiter = '\x01';
 
 }  // namespace
@@ -166,6 +180,8 @@ Database::Database(const std::filesystem::path& path, Durability durability)
                                                     : "PRAGMA synchronous = NORMAL");
   // A round dirties about five pages for each account. The default of 2 MiB would spill them.
   connection_.exec("PRAGMA cache_size = -65536");
+  // The state directory may be the only writable one.
+  connection_.exec("PRAGMA temp_store = MEMORY");
   const int version = connection_.execAndGet("PRAGMA user_version").getInt();
   if (version >= 0 && version < kSchemaVersion) {
     connection_.exec(fmt::format(
@@ -177,10 +193,7 @@ Database::Database(const std::filesystem::path& path, Durability durability)
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};
   }
-  // It has no schema version, so that an adapter of 0.4.0 still opens the file.
-  connection_.exec(
-      "CREATE TABLE IF NOT EXISTS drop_copy_accounts "
-      "(username, account_id, PRIMARY KEY (username, account_id)) WITHOUT ROWID");
+  connection_.exec(kUnversionedTables);
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) {
     throw std::system_error{errno, std::generic_category(), "stat"};

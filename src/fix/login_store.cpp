@@ -10,12 +10,14 @@ namespace kestrel::fix {
 namespace {
 
 constexpr int kMaxDeletedRowCount = 512;
-constexpr int kRequestQueue = 0;  // In `deferred_messages`, which SessionStore shares.
+// Queues in `deferred_messages`, which SessionStore shares.
+constexpr int kRequestQueue = 0;
+constexpr int kImportFilterQueue = 6;
+constexpr int kMassCancelQueue = 7;  // Its `time` is MassCancel::last_order_key.
 
 // UserRefNums keep rising across day rolls, so that a late report of one day cannot name an order
 // of the next. A series above kRestartOrderId restarts once the engines show that it is unused.
 constexpr OrderId kRestartOrderId{1U << 31};
-constexpr OrderId kMaxRestartedOrderId{1U << 30};
 
 /// Calls `visitor` with the stored fields of `order`, in the schema's order.
 void visit_order_columns(auto& order, const auto& visitor) {
@@ -68,19 +70,25 @@ StoredLogin StoredLogin::load_rows(Database& database, const std::string& userna
       "SELECT substr(username, length(?1) + 1), account_id, next_order_id FROM logins "
       "WHERE username >= ?1 AND username < ?1 || '!'",
       read_row, username);
+  database.query_rows("SELECT order_id FROM min_order_id", [&](SQLite::Statement& row) {
+    login.next_order_id = std::max(login.next_order_id, OrderId{row.getColumn(0).getUInt()});
+  });
   return login;
 }
 
-// The first account also takes the unqualified rows of an account that the login no longer has, so
-// that its recovery closes their orders.
+void set_min_order_id(Database& database, OrderId order_id) {
+  database.execute_statement("INSERT INTO min_order_id VALUES (?)", order_id);
+}
+
+// Rows stay with their account also when it is unbound, because its orders may still be open.
 AccountScope StoredLogin::select_scope(std::span<const AccountId> account_ids,
                                        std::size_t index) const {
   const AccountId account_id = account_ids[index];
-  const bool is_unqualified = account_id == unqualified_account_id ||
-                              (index == 0 && !qualifiers.contains(account_id) &&
-                               std::ranges::count(account_ids, unqualified_account_id) == 0);
+  const bool is_unqualified =
+      account_id == unqualified_account_id ||
+      (index == 0 && unqualified_account_id == kNoAccount && !qualifiers.contains(account_id));
   return {is_unqualified ? std::nullopt : std::optional{account_id},
-          account_ids.size() > 1 || !qualifiers.empty()};
+          account_ids.size() > 1 || !qualifiers.empty() || !is_unqualified};
 }
 
 std::vector<AccountId> find_request_qualifiers(Database& database, const std::string& username,
@@ -88,10 +96,10 @@ std::vector<AccountId> find_request_qualifiers(Database& database, const std::st
   std::vector<AccountId> qualifiers;
   database.query_rows(
       "SELECT CAST(substr(username, length(?1) + 2) AS INTEGER) FROM requests "
-      "INDEXED BY qualified_requests WHERE client_order_id = ?2 AND instr(username, ' ') "
+      "INDEXED BY qualified_requests WHERE client_order_id IN (?2, ?3) AND instr(username, ' ') "
       "AND username > ?1 AND username < ?1 || '!'",
       [&](SQLite::Statement& row) { read_columns(row, qualifiers.emplace_back()); }, username,
-      client_order_id);
+      client_order_id, make_label_text(client_order_id));
   return qualifiers;
 }
 
@@ -109,15 +117,31 @@ LoginStore::LoginStore(Database& database, std::string username, WallTime now, A
     }
   };
   database_.query_rows("SELECT * FROM logins WHERE username = ?", read_login, row_name_);
+  database_.query_rows(
+      "SELECT fields FROM deferred_messages WHERE username = ? AND queue = ?",
+      [&](SQLite::Statement& row) { read_columns(row, state_.import_filters.emplace_back()); },
+      row_name_, kImportFilterQueue);
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
   state_.last_serial_number =
       std::max<std::uint64_t>(state_.last_serial_number, now.time_since_epoch() / 1us);
   saved_state_ = state_;
 }
 
+void LoginStore::push_message(int queue, const Message& fields, const auto& time) {
+  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", row_name_,
+                              queue, fields, time);
+}
+
 void LoginStore::save_state() {
   if (saved_state_ == state_) {
     return;
+  }
+  if (saved_state_.import_filters != state_.import_filters) {
+    database_.execute_statement("DELETE FROM deferred_messages WHERE username = ? AND queue = ?",
+                                row_name_, kImportFilterQueue);
+    for (const Message& filter : state_.import_filters) {
+      push_message(kImportFilterQueue, filter, 0);
+    }
   }
   saved_state_ = state_;
   const auto& cursor = state_.execution_cursor;
@@ -130,8 +154,7 @@ void LoginStore::save_state() {
 }
 
 void LoginStore::push_deferred_request(const DeferredRequest& request) {
-  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", row_name_,
-                              kRequestQueue, request.fields, request.arrival_time);
+  push_message(kRequestQueue, request.fields, request.arrival_time);
 }
 
 std::optional<DeferredRequest> LoginStore::pop_deferred_request() {
@@ -145,6 +168,50 @@ std::optional<DeferredRequest> LoginStore::pop_deferred_request() {
       },
       row_name_, kRequestQueue);
   return request;
+}
+
+void LoginStore::push_unanswered_mass_cancel(const MassCancel& mass_cancel) {
+  push_message(kMassCancelQueue, mass_cancel.report, mass_cancel.last_order_key);
+  may_have_unanswered_mass_cancels_ = true;
+}
+
+std::optional<MassCancel> LoginStore::find_unanswered_mass_cancel() {
+  std::optional<MassCancel> mass_cancel;
+  if (may_have_unanswered_mass_cancels_) {
+    database_.query_rows(
+        "SELECT fields, time FROM deferred_messages WHERE username = ? AND queue = ? "
+        "ORDER BY position LIMIT 1",
+        [&](SQLite::Statement& row) {
+          MassCancel& first = mass_cancel.emplace();
+          read_columns(row, first.report, first.last_order_key);
+        },
+        row_name_, kMassCancelQueue);
+  }
+  may_have_unanswered_mass_cancels_ = mass_cancel.has_value();
+  return mass_cancel;
+}
+
+void LoginStore::pop_unanswered_mass_cancel() {
+  database_.execute_statement(
+      "DELETE FROM deferred_messages WHERE position = "
+      "(SELECT min(position) FROM deferred_messages WHERE username = ? AND queue = ?)",
+      row_name_, kMassCancelQueue);
+}
+
+void LoginStore::save_confirmed_cancel(std::uint64_t order_key) {
+  database_.execute_statement("REPLACE INTO confirmed_cancels VALUES (?, ?)", row_name_, order_key);
+}
+
+bool LoginStore::has_confirmed_cancel(std::uint64_t order_key) {
+  bool has_row = false;
+  database_.query_rows(
+      "SELECT 1 FROM confirmed_cancels WHERE username = ? AND order_key = ?",
+      [&](SQLite::Statement&) { has_row = true; }, row_name_, order_key);
+  return has_row;
+}
+
+void LoginStore::delete_confirmed_cancels() {
+  database_.execute_statement("DELETE FROM confirmed_cancels WHERE username = ?", row_name_);
 }
 
 void LoginStore::set_symbol_suspended(const std::string& symbol, bool is_suspended) {
@@ -198,6 +265,20 @@ std::vector<Order> LoginStore::query_orders(const char* sql, const auto&... para
 }
 
 std::optional<StoredRequest> LoginStore::find_request(const std::string& client_order_id) {
+  std::optional<StoredRequest> request = query_request(client_order_id);
+  if (request) {
+    return request;
+  }
+  if (const std::string label = make_label_text(client_order_id); label != client_order_id) {
+    request = query_request(label);  // A rebuild knows only the label.
+    if (request && request->order && request->order->terms.client_order_id == label) {
+      request->order->terms.client_order_id = client_order_id;
+    }
+  }
+  return request;
+}
+
+std::optional<StoredRequest> LoginStore::query_request(const std::string& client_order_id) {
   std::optional<std::int64_t> day_index;
   std::uint64_t order_key = 0;
   OrderRejection rejection{};
@@ -239,6 +320,14 @@ std::vector<Order> LoginStore::load_open_orders(std::uint64_t key, std::size_t m
       key, max_count);
 }
 
+bool LoginStore::has_open_order(const std::string& symbol, std::uint64_t key) {
+  return !query_orders(
+              "SELECT * FROM orders INDEXED BY open_orders_by_key "
+              "WHERE username = ? AND order_key > ? AND open_quantity > 0 AND symbol = ? LIMIT 1",
+              key, symbol)
+              .empty();
+}
+
 bool LoginStore::has_pending_cancels() {
   bool has_row = false;
   database_.query_rows(
@@ -261,7 +350,7 @@ Order LoginStore::create_order(const ouch::EnterOrder& entry, OrderTerms terms) 
           .day_index = state_.day_index,
           .trading_day = state_.trading_day,
           .generation = state_.generation,
-          .fix_order_id = fmt::format("{}-{}", username_, entry.order_id),
+          .fix_order_id = format_fix_order_id(username_, entry.order_id),
           .ouch_client_order_id = make_ouch_client_order_id(key),
           .symbol = std::string{trim_text(entry.symbol)},
           .side = entry.side,
@@ -353,11 +442,6 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderI
   if (next_order_id > state_.next_order_id) {
     skip_used_order_ids(*next_order_id);
   }
-}
-
-bool LoginStore::update_account_id(AccountId account_id) {
-  const AccountId previous_id = std::exchange(state_.account_id, account_id);
-  return previous_id != kNoAccount && previous_id != account_id;
 }
 
 void LoginStore::assign_current_day(Order& order) {

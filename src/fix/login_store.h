@@ -12,6 +12,9 @@
 
 namespace kestrel::fix {
 
+/// A series of UserRefNums restarts only below this one.
+inline constexpr OrderId kMaxRestartedOrderId{1U << 30};
+
 /// The latest use of a ClOrdID, on this trading day or the login's previous one.
 struct StoredRequest {
   std::optional<Order> order;  // Absent for a mass cancel, and for a refusal without an order.
@@ -71,6 +74,9 @@ struct StoredLogin {
                                           std::size_t index) const;
 };
 
+/// Makes `order_id` the lowest StoredLogin::next_order_id of any login.
+void set_min_order_id(Database& database, OrderId order_id);
+
 /// Returns the qualifiers of the login's stores that have a request with `client_order_id`.
 [[nodiscard]] std::vector<AccountId> find_request_qualifiers(Database& database,
                                                              const std::string& username,
@@ -85,6 +91,18 @@ class LoginStore {
   void push_deferred_request(const DeferredRequest& request);
   /// Removes and returns the oldest one.
   [[nodiscard]] std::optional<DeferredRequest> pop_deferred_request();
+
+  /// A queue of the applied mass cancels whose reports wait for a check of their Symbol.
+  void push_unanswered_mass_cancel(const MassCancel& mass_cancel);
+  [[nodiscard]] std::optional<MassCancel> find_unanswered_mass_cancel();
+  void pop_unanswered_mass_cancel();
+  /// Reads only the open orders with a key above `key`.
+  [[nodiscard]] bool has_open_order(const std::string& symbol, std::uint64_t key);
+
+  /// An engine has confirmed the pending request of an order whose row does not show that yet.
+  void save_confirmed_cancel(std::uint64_t order_key);
+  [[nodiscard]] bool has_confirmed_cancel(std::uint64_t order_key);
+  void delete_confirmed_cancels();
 
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
   [[nodiscard]] std::optional<Order> find_order(std::uint64_t key);
@@ -130,8 +148,7 @@ class LoginStore {
   /// Takes the exchange's day number, and the account's next UserRefNum at a fence if there is one.
   void set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                        const DayOrigin& origin = {});
-  /// Stores `account_id`. Returns whether the login's rows are known to be of another account.
-  [[nodiscard]] bool update_account_id(AccountId account_id);
+  void set_account_id(AccountId account_id) { state_.account_id = account_id; }
   [[nodiscard]] bool has_account_id() const { return state_.account_id != kNoAccount; }
   /// Records that `order` has been live on the current day, or on the one that has just started.
   void assign_current_day(Order& order);
@@ -170,6 +187,8 @@ class LoginStore {
   [[nodiscard]] Epoch& get_exclusive_epoch() { return state_.exclusive_epoch; }
   [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }
   [[nodiscard]] MassCancel& get_mass_cancel() { return state_.mass_cancel; }
+  /// The filters of the mass cancels since the orders were last current, for orders yet to import.
+  [[nodiscard]] std::vector<Message>& get_import_filters() { return state_.import_filters; }
 
   /// Deletes some of the orders and requests from before the previous trading day.
   void delete_expired_rows();
@@ -199,12 +218,15 @@ class LoginStore {
     DayConfirmation day_confirmation;
     bool has_cancel_on_disconnect = false;
     Epoch granted_epoch{};
+    std::vector<Message> import_filters;
 
     bool operator==(const State&) const = default;
   };
 
   [[nodiscard]] bool is_new_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                                 const DayOrigin& origin) const;
+  [[nodiscard]] std::optional<StoredRequest> query_request(const std::string& client_order_id);
+  void push_message(int queue, const Message& fields, const auto& time);
   std::vector<Order> query_orders(const char* sql, const auto&... parameters);
 
   Database& database_;
@@ -215,6 +237,7 @@ class LoginStore {
   State saved_state_;
   bool is_day_known_ = true;
   bool may_have_expired_rows_ = true;
+  bool may_have_unanswered_mass_cancels_ = true;
 };
 
 }  // namespace kestrel::fix

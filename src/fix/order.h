@@ -8,6 +8,7 @@
 #include <string>
 
 #include "fix/engine/message.h"
+#include "fix/order_identity.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::fix {
@@ -65,11 +66,6 @@ struct OrderTerms {
 };
 
 inline constexpr int kUnknownGeneration = -1;
-
-/// Returns the OUCH ClOrdID with which the adapter enters the order with `key`.
-[[nodiscard]] inline std::string make_ouch_client_order_id(std::uint64_t key) {
-  return fmt::format("{:014X}", key);
-}
 
 /// An order and its replacements. At most one OrderCancelRequest or replace is pending.
 struct Order {

@@ -33,14 +33,20 @@ void OrderTracker::process_slice(std::size_t slice_size) {
     apply_mass_cancel_slice(mass_cancel);
     return;
   }
-  for (std::size_t count = 0; count < slice_size_ && !events_.empty(); ++count) {
+  constexpr std::size_t kEventsPerStatus = 4;
+  for (status_budget_ = (slice_size_ + kEventsPerStatus - 1) / kEventsPerStatus;
+       status_budget_ > 0 && !delayed_statuses_.empty(); delayed_statuses_.pop_front()) {
+    send_status(delayed_statuses_.front());
+  }
+  for (std::size_t count = 0; count < slice_size_ && !events_.empty();) {
+    count += std::holds_alternative<ouch::TradingStatus>(events_.front()) ? 0 : 1;
     if (!std::visit([this](const auto& event) { return process_event(event); }, events_.front())) {
       return;
     }
     events_.pop_front();
   }
   if (is_current()) {
-    import_filters_.clear();
+    store_.get_import_filters().clear();
   }
 }
 
@@ -48,6 +54,14 @@ void OrderTracker::send_answer(Message message) { send_report(std::move(message)
 
 void OrderTracker::update_order(Order& order) {
   event_time_ = now_;
+  // The library sends a cancel only in a recovered session, or for an order that is restated.
+  if (const OrderId order_id = order.terms.order_id;
+      !is_ready_ && !(recovery_ && recovery_->reconciliation.open_orders.contains(order_id))) {
+    const std::optional<Order> stored = store_.find_order(order.key);
+    if (stored && !stored->get_open_quantity_limit() && !stored->has_pending_replace()) {
+      unsent_cancel_ids_.insert(order_id);
+    }
+  }
   advance_pending_request(order);
   store_.save_order(order);
 }
@@ -63,6 +77,29 @@ void OrderTracker::send_report(Message report, std::optional<WallTime> time) {
     report.emplace(Tag::kTransactTime, format_timestamp(*time));
   }
   output_.send_report(report);
+}
+
+void OrderTracker::stop_reports() {
+  are_reports_stopped_ = true;
+  for (const Event& event : events_) {
+    if (const auto* const report = std::get_if<ouch::Canceled>(&event)) {
+      save_confirmed_cancel(*report);
+    }
+  }
+}
+
+void OrderTracker::on_canceled(const ouch::Canceled& report) {
+  are_reports_stopped_ ? save_confirmed_cancel(report) : receive_report(report);
+}
+
+void OrderTracker::save_confirmed_cancel(const ouch::Canceled& report) {
+  if (report.reason != CancelReason::kUser) {
+    return;
+  }
+  if (const auto order = store_.find_open_order(report.order_id);
+      order && order->get_open_quantity_limit()) {
+    store_.save_confirmed_cancel(order->key);
+  }
 }
 
 void OrderTracker::on_executed(const ouch::Executed& report) {
@@ -117,6 +154,21 @@ bool OrderTracker::process_event(const Report& report) {
   return true;
 }
 
+bool OrderTracker::process_event(const ouch::Rejected& report) {
+  if (symbol_check_id_ != OrderId{} && report.order_id == symbol_check_id_) {
+    answer_mass_cancel(report.reason == RejectReason::kUnknownSymbol);
+    return true;
+  }
+  return process_event<ouch::Rejected>(report);
+}
+
+bool OrderTracker::process_event(const ouch::MassCancelResponse& report) {
+  if (symbol_check_id_ != OrderId{} && report.order_id == symbol_check_id_) {
+    answer_mass_cancel(/*is_symbol_unknown=*/false);
+  }
+  return true;
+}
+
 bool OrderTracker::process_event(const ouch::Executed& report) {
   process_execution(store_.find_open_order(report.order_id), report);
   return true;
@@ -144,11 +196,16 @@ bool OrderTracker::process_event(const ouch::SystemEvent& report) {
 }
 
 bool OrderTracker::process_event(const ouch::TradingStatus& report) {
-  store_.set_symbol_suspended(std::string{trim_text(report.symbol)},
-                              report.state != ouch::TradingState::kTrading);
-  send_report(make_security_status(report),
-              find_latest_time(report.timestamp, now_ + kMaxGatewayClockSkew));
+  status_budget_ > 0 ? send_status(report) : delayed_statuses_.push_back(report);
   return true;
+}
+
+void OrderTracker::send_status(const ouch::TradingStatus& status) {
+  --status_budget_;
+  store_.set_symbol_suspended(std::string{trim_text(status.symbol)},
+                              status.state != ouch::TradingState::kTrading);
+  send_report(make_security_status(status),
+              find_latest_time(status.timestamp, now_ + kMaxGatewayClockSkew));
 }
 
 bool OrderTracker::process_event(const DayNumber& day) {
@@ -349,11 +406,41 @@ void OrderTracker::apply_mass_cancel_slice(MassCancel& mass_cancel) {
   if (orders.size() < slice_size_) {
     Message filter;
     copy_fields(mass_cancel.report, {Tag::kSymbol, Tag::kSide}, filter);
-    if (!is_current() && std::ranges::count(import_filters_, filter) == 0) {
-      import_filters_.push_back(std::move(filter));
+    if (auto& filters = store_.get_import_filters();
+        !is_current() && std::ranges::count(filters, filter) == 0) {
+      filters.push_back(std::move(filter));
     }
-    mass_cancel.report.emplace(Tag::kTotalAffectedOrders, std::to_string(mass_cancel.order_count));
-    send_answer(std::exchange(mass_cancel, {}).report);
+    MassCancel applied = std::exchange(mass_cancel, {});
+    applied.report.emplace(Tag::kTotalAffectedOrders, std::to_string(applied.order_count));
+    if (applied.order_count == 0 && applied.report.contains(Tag::kSymbol)) {
+      store_.push_unanswered_mass_cancel(applied);
+    } else {
+      send_answer(std::move(applied.report));
+    }
+  }
+}
+
+std::optional<Message> OrderTracker::find_symbol_check() {
+  if (!is_current() || symbol_check_id_ != OrderId{}) {
+    return std::nullopt;
+  }
+  while (std::optional<MassCancel> mass_cancel = store_.find_unanswered_mass_cancel()) {
+    if (!store_.has_open_order(mass_cancel->report.at(Tag::kSymbol), mass_cancel->last_order_key)) {
+      return std::move(mass_cancel->report);
+    }
+    answer_mass_cancel(/*is_symbol_unknown=*/false);  // A repeat could cancel that later order.
+  }
+  return std::nullopt;
+}
+
+void OrderTracker::answer_mass_cancel(bool is_symbol_unknown) {
+  symbol_check_id_ = {};
+  if (const std::optional<MassCancel> mass_cancel = store_.find_unanswered_mass_cancel()) {
+    store_.pop_unanswered_mass_cancel();
+    const MassCancelRejection rejection{MassCancelRejectCode::kInvalidSecurity,
+                                        convert_reject_reason(RejectReason::kUnknownSymbol).text};
+    send_answer(is_symbol_unknown ? convert_to_reject(mass_cancel->report, rejection)
+                                  : mass_cancel->report);
   }
 }
 

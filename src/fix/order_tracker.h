@@ -39,7 +39,9 @@ class OrderTracker final : public ClientListener {
 
   /// Applies a bounded part of the queued reports, or of the stored mass cancel.
   void process_slice(std::size_t slice_size = kMaxSliceSize);
-  [[nodiscard]] bool has_pending_work() const { return !events_.empty() || has_mass_cancel(); }
+  [[nodiscard]] bool has_pending_work() const {
+    return !events_.empty() || !delayed_statuses_.empty() || has_mass_cancel();
+  }
   [[nodiscard]] std::size_t get_event_count() const { return events_.size(); }
   /// No request may be processed until the stored mass cancel has marked its orders.
   [[nodiscard]] bool has_mass_cancel() const { return !store_.get_mass_cancel().report.empty(); }
@@ -75,6 +77,15 @@ class OrderTracker final : public ClientListener {
   /// Saves `order`, which has a new pending request, and sends the OUCH Cancel that this may need.
   void update_order(Order& order);
 
+  /// Only a gateway knows whether a Symbol exists, so the report of a mass cancel that has matched
+  /// no order waits for a repeat, which cancels nothing. Returns its filter if one is due. The
+  /// caller must send it before any order, and pass its UserRefNum to on_symbol_check_sent.
+  [[nodiscard]] std::optional<Message> find_symbol_check();
+  void on_symbol_check_sent(OrderId order_id) { symbol_check_id_ = order_id; }
+
+  /// No process_slice follows. The tracker only stores which cancels the engines confirm.
+  void stop_reports();
+
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
   void start_recovery(const soup::Grant& grant);
   void on_restated_order(const ouch::Accepted& report);
@@ -87,9 +98,12 @@ class OrderTracker final : public ClientListener {
 
   void on_accepted(const ouch::Accepted& report) override { receive_report(report); }
   void on_replaced(const ouch::Replaced& report) override { receive_report(report); }
-  void on_canceled(const ouch::Canceled& report) override { receive_report(report); }
+  void on_canceled(const ouch::Canceled& report) override;
   void on_modified(const ouch::Modified& report) override { receive_report(report); }
   void on_rejected(const ouch::Rejected& report) override { receive_report(report); }
+  void on_mass_cancel_received(const ouch::MassCancelResponse& report) override {
+    receive_report(report);
+  }
   void on_executed(const ouch::Executed& report) override;
   void on_trade_broken(const ouch::BrokenTrade& report) override;
   void on_system_event(const ouch::SystemEvent& report) override;
@@ -103,6 +117,8 @@ class OrderTracker final : public ClientListener {
 
  private:
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
+  /// Whether a pending request has closed an order that has left the book.
+  enum class CancelState : std::uint8_t { kIneffective, kConfirmed, kUnknown };
 
   struct DayStart {
     WallTime time;                                // Of the answer, if that has no DayStartTime.
@@ -129,7 +145,6 @@ class OrderTracker final : public ClientListener {
     int day_start_count = 0;  // Of System Events, including the one that starts each session.
     bool is_market_closed = false;
     bool is_history_unavailable = false;
-    bool has_account_changed = false;  // The stored orders and cursor are of another account.
     bool is_started = false;
     bool is_cursor_contiguous = false;  // Each missed execution adds 1 to the stored cursor.
     OrderId first_unused_order_id{};    // By this login, on any day.
@@ -144,9 +159,10 @@ class OrderTracker final : public ClientListener {
     DayStart start;
   };
 
-  using Event = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Modified,
-                             ouch::Executed, ouch::BrokenTrade, ouch::Rejected, ouch::SystemEvent,
-                             ouch::TradingStatus, DayNumber, std::unique_ptr<Reconciliation>>;
+  using Event =
+      std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Modified, ouch::Executed,
+                   ouch::BrokenTrade, ouch::Rejected, ouch::SystemEvent, ouch::TradingStatus,
+                   ouch::MassCancelResponse, DayNumber, std::unique_ptr<Reconciliation>>;
 
   struct Recovery {
     Reconciliation reconciliation;
@@ -161,8 +177,11 @@ class OrderTracker final : public ClientListener {
   bool process_event(const ouch::BrokenTrade& report);
   bool process_event(const ouch::SystemEvent& report);
   bool process_event(const ouch::TradingStatus& report);
+  bool process_event(const ouch::Rejected& report);
+  bool process_event(const ouch::MassCancelResponse& report);
   bool process_event(const DayNumber& day);
   bool process_event(const std::unique_ptr<Reconciliation>& event);
+  void send_status(const ouch::TradingStatus& status);
   void count_execution(MatchNumber match_number);
   void process_execution(std::optional<Order> order, const ouch::Executed& report);
   void apply_report(Order& order, const ouch::Accepted& report);
@@ -204,9 +223,13 @@ class OrderTracker final : public ClientListener {
   void reconcile_order(Order& order, Reconciliation& reconciliation);
   void reconcile_open_order(Order& order, const RestatedOrder& restated);
   void reconcile_closed_order(Order& order, bool is_history_unavailable);
+  [[nodiscard]] CancelState find_cancel_state(const Order& order);
   void import_order(const RestatedOrder& restated, Reconciliation& reconciliation);
 
   void apply_mass_cancel_slice(MassCancel& mass_cancel);
+  /// Sends the report of the oldest unanswered mass cancel.
+  void answer_mass_cancel(bool is_symbol_unknown);
+  void save_confirmed_cancel(const ouch::Canceled& report);
 
   LoginStore& store_;
   const WallTime& now_;
@@ -219,10 +242,16 @@ class OrderTracker final : public ClientListener {
   bool is_market_closed_ = false;
   DayStart day_start_;             // Of the stored day.
   std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
-  /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
-  std::vector<Message> import_filters_;
+  /// A market-wide change has one for each instrument and session, so order reports overtake those
+  /// that exceed a slice's `status_budget_`.
+  std::deque<ouch::TradingStatus> delayed_statuses_;
+  std::size_t status_budget_ = 0;
+  OrderId symbol_check_id_{};  // 0 unless one is unanswered.
+  /// Of the orders whose pending cancel or reduction cannot have reached an engine.
+  std::set<OrderId> unsent_cancel_ids_;
   std::set<std::uint64_t> renamed_keys_;  // Of the orders whose rename is sent and unanswered.
   bool has_session_ = false;
+  bool are_reports_stopped_ = false;
   bool is_ready_ = false;
   bool has_reconciled_ = false;
   bool is_awaiting_day_ = false;

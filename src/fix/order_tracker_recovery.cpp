@@ -73,6 +73,9 @@ void OrderTracker::start_recovery(const soup::Grant& grant) {
                                         store_.get_exclusive_epoch());
   must_cancel_stored_orders_ =
       !has_reconciled_ && store_.has_cancel_on_disconnect() && grant.prior_epoch <= previous_epoch;
+  if (grant.prior_epoch > previous_epoch) {
+    store_.get_import_filters().clear();  // They could select that client's later orders.
+  }
 }
 
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer, ClockReading now) {
@@ -113,6 +116,7 @@ void OrderTracker::on_restated_order(const ouch::Accepted& report) {
   if (!recovery_) {
     return;
   }
+  unsent_cancel_ids_.erase(report.order_id);
   const ouch::EnterOrder entry{.order_id = report.order_id,
                                .side = report.side,
                                .quantity = report.quantity + report.executed_quantity,
@@ -134,6 +138,7 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
     return;
   }
   if (!recovery_) {  // After a resume, the client library repeats only the other requests.
+    unsent_cancel_ids_.clear();
     for (const std::uint64_t key : renamed_keys_) {
       if (const std::optional<Order> order = store_.find_order(key)) {
         output_.send_rename(*order);
@@ -152,6 +157,7 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
 
 void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   renamed_keys_.clear();
+  symbol_check_id_ = {};
   const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
   const auto get_generation = [](const std::optional<ouch::ExecutionCursor>& cursor) {
     return cursor ? get_counter_generation(std::ranges::max(*cursor)) : 0;
@@ -173,9 +179,9 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
                                 store_.get_generation() == origin.generation;
   reconciliation.is_history_unavailable |=
       is_rebuilt && !is_rebuilt_today && !store_.load_open_orders(0, 1).empty();
-  reconciliation.has_account_changed =
-      marker.account_id && store_.update_account_id(*marker.account_id);
-  reconciliation.is_history_unavailable |= reconciliation.has_account_changed;
+  if (marker.account_id) {
+    store_.set_account_id(*marker.account_id);
+  }
   store_.set_cancel_on_disconnect(marker.has_cancel_on_disconnect);
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
@@ -252,8 +258,7 @@ OrderTracker::Attribution OrderTracker::attribute_execution(
     return entry == reconciliation.open_orders.end() ? nullptr : &entry->second;
   };
   const RestatedOrder* const original = is_of_replace ? find_entry(order.terms.order_id) : nullptr;
-  if (reconciliation.has_account_changed || !is_possible_execution(order, terms, report) ||
-      !is_of_generation(order, generation) ||
+  if (!is_possible_execution(order, terms, report) || !is_of_generation(order, generation) ||
       (original != nullptr && is_restated_order(order, order.terms, *original))) {
     return kOtherOrder;
   }
@@ -340,6 +345,8 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
     }
   }
   store_.get_exclusive_epoch() = reconciliation.end_marker.account_epoch.value_or(Epoch{});
+  store_.delete_confirmed_cancels();
+  unsent_cancel_ids_.clear();
   has_reconciled_ = true;
   must_cancel_stored_orders_ = false;  // After a failover, the client library does that.
   --barrier_count_;
@@ -410,13 +417,24 @@ void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavaila
     close_order(order, OrderStatus::kDoneForDay, kOutcomeUnknown);
   } else if (order.status == OrderStatus::kPendingNew) {
     reject_order(order, {OrderRejectCode::kOther, kNotLive});
-  } else if (order.has_pending_reduction() && order.executed_quantity >= order.new_terms.quantity) {
+  } else if (const CancelState state = find_cancel_state(order);
+             has_day_ended(order) && state != CancelState::kConfirmed) {
+    close_order(order,
+                state == CancelState::kUnknown ? OrderStatus::kDoneForDay : OrderStatus::kExpired,
+                kNotLive);
+  } else if (state != CancelState::kIneffective && order.has_pending_reduction() &&
+             order.executed_quantity >= order.new_terms.quantity) {
     confirm_replace(order, 0, order.new_terms.get_request_time());
-  } else if (has_day_ended(order) && !order.has_pending_cancel() && !order.is_mass_canceled) {
-    close_order(order, OrderStatus::kExpired, kNotLive);
   } else {
     close_order(order, OrderStatus::kCanceled, kNotLive);
   }
+}
+
+OrderTracker::CancelState OrderTracker::find_cancel_state(const Order& order) {
+  if (order.get_open_quantity_limit() != 0 || unsent_cancel_ids_.contains(order.terms.order_id)) {
+    return CancelState::kIneffective;
+  }
+  return store_.has_confirmed_cancel(order.key) ? CancelState::kConfirmed : CancelState::kUnknown;
 }
 
 /// Stores an open order that this adapter did not enter, so that the client can cancel it.
@@ -435,8 +453,9 @@ void OrderTracker::import_order(const RestatedOrder& restated, Reconciliation& r
   }
   std::tie(order.reported_quantity, order.reported_notional) =
       reconciliation.unknown_executions[entry.order_id];
-  order.is_mass_canceled = std::ranges::any_of(
-      import_filters_, [&](const Message& filter) { return matches_filter(order, filter); });
+  order.is_mass_canceled =
+      std::ranges::any_of(store_.get_import_filters(),
+                          [&](const Message& filter) { return matches_filter(order, filter); });
   advance_pending_request(order);
   store_.record_unknown_order();
   store_.save_order(order);

@@ -204,10 +204,18 @@ Message make_mass_cancel_report(const Message& request, const std::string& order
 }
 
 Message make_mass_cancel_reject(const Message& request, const MassCancelRejection& rejection) {
-  Message report = make_mass_cancel_report(request, kNoOrderId);
-  report[Tag::kMassCancelResponse] = "0";
-  report.insert(
-      {{Tag::kMassCancelRejectReason, format_enum(rejection.code)}, {Tag::kText, rejection.text}});
+  return convert_to_reject(make_mass_cancel_report(request, kNoOrderId), rejection);
+}
+
+Message convert_to_reject(Message report, const MassCancelRejection& rejection) {
+  report.erase(Tag::kTotalAffectedOrders);
+  report[Tag::kOrderId] = kNoOrderId;
+  report[Tag::kMassCancelResponse] = kMassCancelRejected;
+  report[Tag::kText] = rejection.text;
+  // FIX 4.4 gives this optional field the type char, so a validating client would refuse "99".
+  if (rejection.code != MassCancelRejectCode::kOther) {
+    report[Tag::kMassCancelRejectReason] = format_enum(rejection.code);
+  }
   return report;
 }
 

@@ -11,6 +11,7 @@
 namespace kestrel::fix {
 
 inline constexpr const char* kNoOrderId = "NONE";
+inline constexpr const char* kMassCancelRejected = "0";  // MassCancelResponse (531).
 
 /// Values of ExecType (150).
 enum class ExecType : char {
@@ -73,6 +74,8 @@ void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message
 [[nodiscard]] Message make_mass_cancel_report(const Message& request, const std::string& order_id);
 [[nodiscard]] Message make_mass_cancel_reject(const Message& request,
                                               const MassCancelRejection& rejection);
+/// `report` is a result of make_mass_cancel_report.
+[[nodiscard]] Message convert_to_reject(Message report, const MassCancelRejection& rejection);
 
 /// Refuses `request`, which needs an Order Status, without stating one.
 [[nodiscard]] Message make_unavailable_reject(const Message& request);

@@ -276,7 +276,7 @@ tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& r
   const Order order = get_store().create_order(entry, make_request_terms(request, entry));
   entry.client_order_id = get_ouch_client_order_id(order);
   entry.expected_day = request_day_.value();  // A close or an open may be in transit.
-  client_.label_request({false, entry.account_index, entry.order_id, order.terms.client_order_id});
+  account_->label_order(entry.order_id, order.terms);
   KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
   get_store().use_order_id(entry.order_id);
   get_store().save_order(order);
@@ -339,7 +339,7 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
     return make_rejection(CancelRejectCode::kOther, availability.error().text);
   }
   if (!is_reduction) {
-    client_.label_request({false, entry->account_index, entry->order_id, terms.client_order_id});
+    account_->label_order(entry->order_id, terms);
   }
   if (is_reduction) {
     terms.order_id = order.terms.order_id;  // See Order::has_pending_reduction.
@@ -387,32 +387,8 @@ void RequestHandler::start_mass_cancel(const Message& request) {
   get_store().save_request(request.at(Tag::kClOrdId), 0);
   get_store().get_mass_cancel() = {
       make_mass_cancel_report(request, get_store().allocate_identifier())};
-  submit_mass_cancel(get_store().get_mass_cancel().report);
-}
-
-/// Clears the book at once, whatever its size. It may be lost or refused: the tracker's single
-/// cancels, which follow in slices, are the ones that survive a failure.
-void RequestHandler::submit_mass_cancel(const Message& filter) {
-  const Symbol symbol = pad_text<Symbol>(get_field(filter, Tag::kSymbol)).value();
-  const auto submit_request = [&](std::optional<Side> side) {
-    // During a recovery, the library uses no id and cancels each order as it is restated.
-    const auto order_id = client_.cancel_orders({.order_id = accounts_.get_next_order_id(*account_),
-                                                 .symbol = symbol,
-                                                 .account_index = account_->get_index(),
-                                                 .side_filter = side});
-    if (order_id.value_or(OrderId{}) != OrderId{}) {
-      get_store().use_order_id(*order_id);
-    }
-  };
-  if (!filter.contains(Tag::kSide)) {
-    submit_request(std::nullopt);
-    return;
-  }
-  for (const Side side : {Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt}) {
-    if (matches_side_filter(side, filter)) {
-      submit_request(side);
-    }
-  }
+  account_->submit_mass_cancel(get_store().get_mass_cancel().report,
+                               accounts_.get_next_order_id(*account_));
 }
 
 }  // namespace kestrel::fix

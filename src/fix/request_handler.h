@@ -40,7 +40,6 @@ class RequestHandler {
   void amend_order(const Message& request);
   AmendResult replace_order(const Message& request, Order& order);
   void start_mass_cancel(const Message& request);
-  void submit_mass_cancel(const Message& filter);
 
   /// Fails if only requests that reduce an order are allowed now.
   [[nodiscard]] tl::expected<void, OrderRejection> check_availability() const;

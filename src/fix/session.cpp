@@ -82,6 +82,9 @@ void Session::save_state() {
 }
 
 void Session::stop_engine() {
+  if (engine_) {
+    accounts_.stop_reports();
+  }
   save_state();
   engine_.reset();
 }

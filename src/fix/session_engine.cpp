@@ -19,7 +19,7 @@ constexpr const char* kConditionallyRequiredFieldMissing = "5";
 
 bool is_refusal(const Message& report) {
   return report.contains(Tag::kOrdRejReason) || report.contains(Tag::kCxlRejReason) ||
-         report.contains(Tag::kMassCancelRejectReason) ||
+         get_field(report, Tag::kMassCancelResponse) == kMassCancelRejected ||
          report.contains(Tag::kBusinessRejectReason);
 }
 
@@ -76,7 +76,7 @@ void SessionEngine::accept_logon(const Logon& logon) {
                  {Tag::kHeartBtInt, std::to_string(logon.heartbeat_interval / 1s)}};
   if (logon.is_reset) {
     answer[Tag::kResetSeqNumFlag] = "Y";
-    store_.reset_session();
+    store_.reset_session(listener_.get_first_repeated_number());
     gap_queue_ = {};
     last_resend_ = {};
     void_test_request();

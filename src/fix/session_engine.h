@@ -13,6 +13,9 @@ class SessionListener {
  public:
   virtual ~SessionListener() = default;
 
+  /// Returns the MsgSeqNum from which the listener itself repeats the reports after a reset. The
+  /// unacknowledged ones of those wait for SessionEngine::release_held_reports.
+  [[nodiscard]] virtual int get_first_repeated_number() const { return INT_MAX; }
   /// Precedes the answer to each Logon, also to a reset within the session.
   virtual void on_fix_logon(const Logon& /*logon*/) {}
   /// Receives each request once, in sequence. It is valid by the FIX 4.4 dictionary and has a
@@ -53,6 +56,8 @@ class SessionEngine {
 
   /// Answers `logon`, which has passed check_logon. Must precede every other call.
   void accept_logon(const Logon& logon);
+  void release_held_reports() { store_.release_held_reports(); }
+  [[nodiscard]] int get_next_outbound_number() const { return store_.get_next_outbound_number(); }
   /// Requires that no resend is in progress, and that the state is not kEnded.
   void on_message(const InboundMessage& input);
   /// Call after on_message. Moves out a message that arrived ahead of a gap and is now next in

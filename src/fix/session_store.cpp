@@ -9,6 +9,7 @@ namespace {
 constexpr int kMaxDeletedRowCount = 512;
 // The `queue` of reports in `deferred_messages`. A row without a `time` has a whole sent message.
 constexpr int kReportQueue = 2;
+constexpr int kHeldReportQueue = 8;
 constexpr const char* kUnsentMarker = "N";  // PossResend of a queued report that was never sent.
 
 }  // namespace
@@ -59,21 +60,30 @@ void SessionStore::acknowledge_messages(int number) {
 }
 
 /// The old messages stay for now. None can be resent, because each number is saved before its use.
-void SessionStore::reset_session() {
+void SessionStore::reset_session(int first_held_number) {
   if (has_unacknowledged_reports()) {
     // Parsing would block every other login, so pop_report does it.
     database_.execute_statement(
         "WITH RECURSIVE numbers(number) AS "
         "(SELECT ?3 + 1 UNION ALL SELECT number + 1 FROM numbers WHERE number < ?4) "
         "INSERT INTO deferred_messages SELECT "
-        "(SELECT ifnull(min(position), 0) FROM deferred_messages) - 1 - (?4 - number), ?1, ?2, "
-        "text, NULL FROM numbers LEFT JOIN messages ON username = ?1 AND sequence_number = number",
-        username_, kReportQueue, numbers_.acknowledged, last_report_number_);
-    has_queued_reports_ = true;
+        "(SELECT ifnull(min(position), 0) FROM deferred_messages) - 1 - (?4 - number), ?1, "
+        "iif(number < ?5, ?2, ?6), text, NULL "
+        "FROM numbers LEFT JOIN messages ON username = ?1 AND sequence_number = number",
+        username_, kReportQueue, numbers_.acknowledged, last_report_number_, first_held_number,
+        kHeldReportQueue);
+    has_queued_reports_ = query_queued_reports();
   }
   numbers_ = {};
   last_report_number_ = 0;
   may_have_expired_messages_ = true;
+}
+
+void SessionStore::release_held_reports() {
+  database_.execute_statement(
+      "UPDATE deferred_messages SET queue = ? WHERE username = ? AND queue = ?", kReportQueue,
+      username_, kHeldReportQueue);
+  has_queued_reports_ = query_queued_reports();
 }
 
 std::size_t SessionStore::push_report(Message report) {

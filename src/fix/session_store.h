@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <climits>
 #include <map>
 #include <string>
 
@@ -35,7 +36,9 @@ class SessionStore {
     return last_report_number_ > numbers_.acknowledged;
   }
   /// Restarts both sequences, and puts the unacknowledged reports at the front of the queue.
-  void reset_session();
+  /// Those from `first_held_number` on join it only at release_held_reports.
+  void reset_session(int first_held_number = INT_MAX);
+  void release_held_reports();
 
   /// Returns the size of the queue's new entry.
   std::size_t push_report(Message report);

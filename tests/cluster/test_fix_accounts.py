@@ -8,6 +8,7 @@ from support.fix import Adapter, Initiator, log_on, make_order, make_status_requ
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import wait_for_value
+from test_fix_migration import log_on_stored_session
 from test_fix_record import (drop_copy, lose_state, receive_messages, run_rebuild,  # noqa: F401
                              select_shared_fields)
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
@@ -190,10 +191,11 @@ def test_drop_copy_and_rebuild_have_the_account(cluster, fix_adapter, drop_copy)
     broker.expect_message(ExecType=4, Account=1, OrderID=reports[1]["OrderID"])
 
 
-def test_stored_order_of_an_earlier_release_keeps_its_account(stored_cluster):  # noqa: F811
+def test_stored_order_of_an_earlier_release_keeps_its_account(
+        release, stored_cluster):  # noqa: F811
     RiskDesk(stored_cluster).run_command("login bind U00005 6")
     with contextlib.closing(Adapter(stored_cluster)) as adapter:
-        connection = log_on(adapter, next_number=4, login=5)
+        connection = log_on_stored_session(adapter, release)
         connection.send_message(make_status_request("resting"))
         connection.skip_to_message(ExecType="I", LeavesQty=7, Account=5)
         connection.send_message(make_order("resting", Account=6))

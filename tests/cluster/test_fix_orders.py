@@ -62,10 +62,10 @@ def test_mass_cancel_selects_by_symbol_and_side(fix_adapter, initiator):
             other=dict(Symbol=SYMBOLS[1], Side=2)).items():
         initiator.enter_order(client_order_id, **fields)
     for request_type, fields, expected_reason in [
-            (3, {}, 0), (1, {}, 1), (1, dict(Symbol=SYMBOLS[0], SecurityType="OPT"), 99)]:
+            (3, {}, "0"), (1, {}, "1"), (1, dict(Symbol=SYMBOLS[0], SecurityType="OPT"), None)]:
         initiator.send_mass_cancel("refused", request_type, **fields)
-        initiator.expect_message(MsgType="r", MassCancelResponse=0,
-                                 MassCancelRejectReason=expected_reason)
+        report = initiator.expect_message(MsgType="r", MassCancelResponse=0)
+        assert report.get("MassCancelRejectReason") == expected_reason and report["Text"]
     for index, (request_type, fields, expected_ids) in enumerate([
             (1, dict(Symbol=SYMBOLS[0], Side=2), {"sell", "short"}), (7, {}, {"buy", "other"}),
             (7, {}, set())]):

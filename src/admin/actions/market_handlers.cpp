@@ -273,6 +273,7 @@ ApiResult<Json> show_day(Call& call) {
   });
   KESTREL_RETURN_IF_ERROR(sequence);
   result["sequence"] = *sequence;
+  result["generation_day_number"] = call.get_cluster().get_genesis().market.day_number;
   return result;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/compile.h>
 
+#include <boost/algorithm/hex.hpp>
+
 #include "core/decimal.h"
 #include "wire/ouch.h"
 
@@ -87,7 +89,12 @@ class RowWriter {
       return add_name(column, text);
     }
     start_field(column);
-    rows_ += is_csv_ ? escape_csv_cell(text) : format_json(text);
+    const std::string cell = is_csv_ ? escape_csv_cell(text) : format_json(text);
+    rows_ += cell;
+    if (!is_csv_ && cell.find("\uFFFD") != std::string::npos) {  // It replaces invalid UTF-8.
+      rows_ += fmt::format(R"(,"{}_hex":"{}")", kColumnNames[to_underlying(column)],
+                           boost::algorithm::hex(std::string{text}));
+    }
   }
 
   void end_row() {

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;  // The engines sync their logs as often.
 constexpr Duration kRetryInterval = 500ms;
-constexpr int kConflictStatus = 409;
 
 }  // namespace
 
@@ -41,10 +40,12 @@ DropCopySession::DropCopySession(AdapterContext& context, const Logon& logon, Re
       engine_{context, logon.credentials, *this, output} {
   load_state();
   translator_.emplace(context_.database, access_.operator_name, state_.run_number);
-  // A restore can lower the day.
-  if (state_.day_number == 0 || state_.day_number > access_.day_number) {
+  if (state_.day_number == 0) {
     state_.resend_time = context_.now.wall;
-    start_day(access_.day_number);
+    state_.generation = access_.day.generation;
+    start_day(access_.day.number);
+  } else if (access_.day.is_restored_since(state_.generation, state_.day_number)) {
+    start_generation(access_.day);
   }
   engine_.accept_logon(logon);
 }
@@ -63,7 +64,14 @@ void DropCopySession::load_state() {
   for (std::pair<int, int> key; stream >> key.first >> key.second;) {
     stream >> state_.positions[key].first >> state_.positions[key].second;
   }
+  context_.database.query_rows(
+      "SELECT generation, first_number FROM drop_copy_runs WHERE username = ? AND run_number = ?",
+      [&](SQLite::Statement& row) { read_columns(row, state_.generation, state_.first_number); },
+      access_.operator_name, state_.run_number);
   saved_state_ = state_;
+  if (state_.generation == kUnknownGeneration) {  // Release 0.4.0 has stored the run.
+    state_.generation = state_.cursor.empty() ? access_.day.generation : std::stoi(state_.cursor);
+  }
   FirmAccounts accounts;
   context_.database.query_rows(
       "SELECT account_id FROM drop_copy_accounts WHERE username = ? ORDER BY account_id",
@@ -87,22 +95,50 @@ void DropCopySession::save_state() {
                                       access_.operator_name, access_.firm_name, state_.day_number,
                                       state_.run_number, state_.cursor, positions,
                                       state_.last_event_time, state_.resend_time);
+  context_.database.execute_statement("REPLACE INTO drop_copy_runs VALUES (?, ?, ?, ?)",
+                                      access_.operator_name, state_.run_number, state_.generation,
+                                      state_.first_number);
 }
 
 void DropCopySession::start_day(std::uint32_t day_number) {
   state_.day_number = day_number;
   state_.cursor.clear();
   state_.positions.clear();
+  state_.first_number = INT_MAX;
   translator_.emplace(context_.database, access_.operator_name, ++state_.run_number);
   page_.reset();
   may_have_expired_orders_ = true;
 }
 
-// An earlier day continues, and the current one then follows from its start.
+// The export of each day through the generation's first starts with a gap, which becomes News.
+void DropCopySession::start_generation(const RecordDay& day) {
+  access_.day = day;
+  state_.generation = day.generation;
+  start_day(std::min(state_.day_number, day.first_number));
+}
+
+int DropCopySession::get_first_repeated_number() const {
+  return state_.day_number >= access_.day.number ? state_.first_number : INT_MAX;
+}
+
+// An earlier day continues, and the current one then follows from its start. The client may have
+// had both from another process.
 void DropCopySession::on_fix_logon(const Logon& logon) {
-  if (logon.is_reset && state_.day_number >= access_.day_number) {
-    state_.resend_time = std::max(context_.now.wall, state_.last_event_time);
+  if (!logon.is_reset) {
+    return;
+  }
+  state_.resend_time = std::max(context_.now.wall, state_.last_event_time);
+  state_.first_number = INT_MAX;
+  may_have_held_reports_ = true;
+  if (state_.day_number >= access_.day.number) {
     start_day(state_.day_number);
+  }
+}
+
+// They are sent although they are normally duplicates by now, because the record may lack them.
+void DropCopySession::release_held_reports() {
+  if (std::exchange(may_have_held_reports_, false)) {
+    engine_.release_held_reports();
   }
 }
 
@@ -123,8 +159,12 @@ void DropCopySession::process_slice() {
     if (next_event_index_ < page_->events.size()) {
       process_event(page_->events[next_event_index_++]);
     } else if (page_->cursor.empty()) {
+      release_held_reports();
       start_day(state_.day_number + 1);
     } else {
+      if (page_->is_at_end && page_->warning.empty()) {
+        release_held_reports();
+      }
       state_.cursor = std::exchange(page_, std::nullopt)->cursor;
     }
   }
@@ -139,6 +179,8 @@ void DropCopySession::poll_call() {
     }
     if (call_run_number_ != state_.run_number) {
       // The day has restarted.
+    } else if (page && page->restored_day) {
+      start_generation(*page->restored_day);
     } else if (page) {
       set_delay_cause(page->warning);
       call_time_ = context_.now.monotonic + (page->is_at_end ? kPollInterval : 0ms);
@@ -151,9 +193,10 @@ void DropCopySession::poll_call() {
   if (!call_.valid() && context_.now.monotonic >= call_time_ &&
       (!page_ || !page_->cursor.empty())) {
     call_run_number_ = state_.run_number;
-    const auto fetch_page = [&client = client_, accounts = accounts_, day = state_.day_number,
+    const auto fetch_page = [&client = client_, accounts = accounts_,
+                             generation = state_.generation, day = state_.day_number,
                              cursor = page_ ? page_->cursor : state_.cursor] {
-      return client.fetch_page(day, cursor, /*should_follow=*/true).and_then([&](auto page) {
+      return client.fetch_followed_page(generation, day, cursor).and_then([&](auto page) {
         return client.add_changed_accounts(*accounts, std::move(page));
       });
     };
@@ -190,8 +233,6 @@ void DropCopySession::on_record_error(const RecordError& error) {
   call_time_ = context_.now.monotonic + kRetryInterval;
   if (error.http_status == 0) {
     set_delay_cause(error.message);
-  } else if (error.http_status == kConflictStatus) {
-    start_day(state_.day_number);  // A new generation has begun, and its export starts with a gap.
   } else {
     engine_.log_out(error.message);
   }
@@ -223,6 +264,7 @@ void DropCopySession::process_event(const RecordedEvent& event) {
     if (event.time <= state_.resend_time) {
       report.emplace(Tag::kPossResend, "Y");
     }
+    state_.first_number = std::min(state_.first_number, engine_.get_next_outbound_number());
     engine_.send_report(report);
   }
 }

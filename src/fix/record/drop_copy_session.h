@@ -52,15 +52,22 @@ class DropCopySession final : SessionListener {
     Positions positions;
     WallTime last_event_time;
     WallTime resend_time;  // The client may have the events through it.
+    int generation = kUnknownGeneration;
+    int first_number = INT_MAX;  // The reports from this MsgSeqNum on are of this run.
 
     bool operator==(const State&) const = default;
   };
 
+  [[nodiscard]] int get_first_repeated_number() const override;
   void on_fix_logon(const Logon& logon) override;
   void on_fix_request(const Message& request, WallTime arrival_time) override;
 
   void load_state();
   void start_day(std::uint32_t day_number);
+  /// Continues with the first day that may differ from what has been read.
+  void start_generation(const RecordDay& day);
+  /// The repeat of the day has gone as far as it can.
+  void release_held_reports();
   void poll_call();
   /// Tells the client of those that have left the firm, and stores the others.
   void on_accounts_changed(FirmAccounts accounts);
@@ -69,7 +76,7 @@ class DropCopySession final : SessionListener {
   void process_event(const RecordedEvent& event);
 
   AdapterContext& context_;
-  const RecordAccess access_;
+  RecordAccess access_;
   RecordClient& client_;
   RecordCall<RecordedPage>& call_;
   SessionEngine engine_;
@@ -83,6 +90,7 @@ class DropCopySession final : SessionListener {
   MonotonicTime call_time_;            // The earliest for the next call.
   std::string delay_cause_;
   bool may_have_expired_orders_ = true;
+  bool may_have_held_reports_ = true;
 };
 
 }  // namespace kestrel::fix

@@ -7,18 +7,10 @@ namespace {
 
 using Type = RecordedEvent::Type;
 
-/// A label directly precedes its request. An older one belongs to a request that was ignored.
-constexpr Duration kMaxLabelAge = 10s;
 constexpr int kMaxDeletedRowCount = 512;
 
 std::uint64_t make_key(AccountId account_id, OrderId order_id) {
   return std::uint64_t{to_underlying(account_id)} << 32 | to_underlying(order_id);
-}
-
-/// A labeled order has the OrderID of its trading session, and any other its first reference.
-std::string get_username(const Order& order) {
-  const std::size_t size = order.fix_order_id.rfind('-');
-  return size == std::string::npos ? "" : order.fix_order_id.substr(0, size);
 }
 
 Message execute_order(const RecordedEvent& event, Order& order) {
@@ -78,9 +70,8 @@ Message reduce_order(const RecordedEvent& event, const std::string& label, Order
 }
 
 EventTranslator::Translation make_translation(const RecordedEvent& event, Message report,
-                                              Order order) {
+                                              Order order, std::string username = {}) {
   report.insert({{Tag::kExecId, event.id}, {Tag::kTransactTime, format_timestamp(event.time)}});
-  std::string username = get_username(order);
   order.new_terms = {};
   return {std::move(report), std::move(order), std::move(username)};
 }
@@ -96,6 +87,9 @@ EventTranslator::EventTranslator(Database& database, const std::string& owner,
 
 std::optional<EventTranslator::Translation> EventTranslator::translate_event(
     const RecordedEvent& event) {
+  const bool answers_order = event.type == Type::kAccepted || event.type == Type::kReplaced ||
+                             event.type == Type::kRejected;
+  const Label order_label = answers_order ? take_label(event) : Label{};
   Order order;
   Message report;
   switch (event.type) {
@@ -113,24 +107,25 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_event(
         return std::nullopt;
       }
       // It is not stored, because a stale gateway's order can have the number of a live one.
-      order = make_order(event);
+      order = make_order(event, order_label);
       order.terms.quantity = event.terms.quantity;
       order.status = OrderStatus::kRejected;
       report = make_order_reject(order, {OrderRejectCode::kOther, event.reason});
-      return make_translation(event, std::move(report), std::move(order));
+      return make_translation(event, std::move(report), std::move(order), order_label.username);
     case Type::kAccepted:
-      order = make_order(event);
+      order = make_order(event, order_label);
       report = make_execution_report(order, ExecType::kNew);
       break;
     case Type::kReplaced:
-      order = make_order(event);
+      order = make_order(event, order_label);
       report = replace_order(event, order);
       break;
     case Type::kExecuted:
     case Type::kCanceled:
     case Type::kModified: {
       std::optional<Order> stored = find_order(event, event.terms.order_id);
-      order = stored && stored->is_open() ? std::move(*stored) : make_order(event);  // After a gap.
+      // A gap can hide the order's start.
+      order = stored && stored->is_open() ? std::move(*stored) : make_order(event, {});
       const std::string label = std::exchange(order.cancel_client_order_id, {});
       if (is_repeated_rename(event, order)) {
         order.new_terms = {};
@@ -142,31 +137,48 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_event(
     }
   }
   orders_.save_order(order);
-  return make_translation(event, std::move(report), std::move(order));
+  return make_translation(event, std::move(report), std::move(order), order_label.username);
 }
 
 void EventTranslator::save_label(const RecordedEvent& event) {
-  std::optional<Order> order = find_order(event, event.terms.order_id);
-  if (event.type == Type::kCancelLabel && order && order->is_open()) {
+  if (event.type == Type::kOrderLabel) {
+    return database_.execute_statement("REPLACE INTO record_labels VALUES (?, ?, ?, ?, ?, ?)",
+                                       orders_.get_username(), event.engine_index,
+                                       make_key(event.account_id, event.terms.order_id),
+                                       event.position.first, event.username, event.label);
+  }
+  if (std::optional<Order> order = find_order(event, event.terms.order_id);
+      order && order->is_open()) {
     if (event.terms.quantity == 0) {
       order->cancel_client_order_id = event.label;
     } else {  // As in the adapter, a reduction stays pending until it is complete.
       order->new_terms = {.client_order_id = event.label, .quantity = event.terms.quantity};
     }
     orders_.save_order(*order);
-  } else if (event.type == Type::kOrderLabel &&
-             (!order || order->status == OrderStatus::kPendingNew)) {
-    orders_.save_order({.key = make_key(event.account_id, event.terms.order_id),
-                        .fix_order_id = fmt::format("{}-{}", event.username, event.terms.order_id),
-                        .terms = {.client_order_id = event.label, .request_time = event.time}});
   }
+}
+
+// An ignored Replace has no event, and leaves its number to the account's next client. A label's
+// own request follows it in the same log entry, which has one gateway's messages, or starts that
+// gateway's next entry. There, only an adapter's OUCH ClOrdID shows that the request had a label.
+EventTranslator::Label EventTranslator::take_label(const RecordedEvent& event) {
+  Label label;
+  std::uint64_t entry_index = 0;
+  database_.query_rows(
+      "DELETE FROM record_labels WHERE run_name = ? AND engine_index = ? AND order_key = ? "
+      "RETURNING entry_index, username, text",
+      [&](SQLite::Statement& row) { read_columns(row, entry_index, label.username, label.text); },
+      orders_.get_username(), event.engine_index, make_key(event.account_id, event.terms.order_id));
+  return entry_index == event.position.first || parse_order_key(event.terms.client_order_id)
+             ? label
+             : Label{};
 }
 
 std::optional<Order> EventTranslator::find_order(const RecordedEvent& event, OrderId order_id) {
   return orders_.find_order(make_key(event.account_id, order_id));
 }
 
-Order EventTranslator::make_order(const RecordedEvent& event) {
+Order EventTranslator::make_order(const RecordedEvent& event, const Label& label) {
   Order order{.key = make_key(event.account_id, event.terms.order_id),
               .generation = event.generation,
               .fix_order_id = event.order_reference,
@@ -179,11 +191,9 @@ Order EventTranslator::make_order(const RecordedEvent& event) {
                          (event.type == Type::kCanceled ? event.terms.quantity : 0);
   order.terms.request_time = event.time;
   order.set_open_quantity(event.open_quantity);
-  if (const std::optional<Order> label = find_order(event, event.terms.order_id);
-      label && label->status == OrderStatus::kPendingNew &&
-      event.time - label->terms.request_time <= kMaxLabelAge) {
-    order.fix_order_id = label->fix_order_id;
-    order.terms.client_order_id = label->terms.client_order_id;
+  if (!label.username.empty()) {
+    order.fix_order_id = format_fix_order_id(label.username, event.terms.order_id);
+    order.terms.client_order_id = label.text;
   }
   return order;
 }
@@ -193,9 +203,7 @@ Message EventTranslator::replace_order(const RecordedEvent& event, Order& order)
   if (!original || !original->is_open()) {
     return make_execution_report(order, ExecType::kReplaced);
   }
-  if (!get_username(*original).empty() || get_username(order).empty()) {
-    order.fix_order_id = original->fix_order_id;
-  }
+  order.fix_order_id = original->fix_order_id;
   order.reported_quantity = original->reported_quantity;
   order.reported_notional = original->reported_notional;
   original->open_quantity = 0;
@@ -211,7 +219,7 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_break(
   while (order && order->has_pending_replace()) {
     order = find_order(event, order->new_terms.order_id);
   }
-  if (order && order->status == OrderStatus::kPendingNew) {
+  if (order && order->status == OrderStatus::kPendingNew) {  // A label that 0.4.0 has stored.
     order.reset();
   } else if (order) {
     order->cancel_client_order_id.clear();
@@ -227,11 +235,16 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_break(
 
 bool EventTranslator::delete_expired_orders() {
   bool has_deleted = false;
-  database_.query_rows(
-      "DELETE FROM orders WHERE (username, order_key) IN (SELECT username, order_key FROM orders "
-      "WHERE username > ? AND username < ? LIMIT ?) RETURNING 1",
-      [&](SQLite::Statement&) { has_deleted = true; }, name_prefix_, orders_.get_username(),
-      kMaxDeletedRowCount);
+  for (const char* sql :
+       {"DELETE FROM orders WHERE (username, order_key) IN (SELECT username, order_key FROM orders "
+        "WHERE username > ? AND username < ? LIMIT ?) RETURNING 1",
+        "DELETE FROM record_labels WHERE (run_name, engine_index, order_key) IN (SELECT run_name, "
+        "engine_index, order_key FROM record_labels WHERE run_name > ? AND run_name < ? LIMIT ?) "
+        "RETURNING 1"}) {
+    database_.query_rows(
+        sql, [&](SQLite::Statement&) { has_deleted = true; }, name_prefix_, orders_.get_username(),
+        kMaxDeletedRowCount);
+  }
   return has_deleted;
 }
 

@@ -12,7 +12,7 @@ class EventTranslator {
   struct Translation {
     Message report;  // A trade or break has the trading session's ExecID, and others the event id.
     Order order;     // After the event.
-    std::string username;  // Of the login that has labeled the order, if any.
+    std::string username;  // Of the login that has labeled the event's Enter or Replace, if any.
   };
 
   /// Each `run_number` of an `owner` starts without orders.
@@ -24,16 +24,23 @@ class EventTranslator {
   bool delete_expired_orders();
 
  private:
+  struct Label {
+    std::string username;  // Empty if the request has no label.
+    std::string text;
+  };
+
   void save_label(const RecordedEvent& event);
+  /// Removes the label of the Enter or Replace that `event` answers.
+  [[nodiscard]] Label take_label(const RecordedEvent& event);
   [[nodiscard]] std::optional<Order> find_order(const RecordedEvent& event, OrderId order_id);
   /// Returns the order of `event`, with the state that its row gives.
-  [[nodiscard]] Order make_order(const RecordedEvent& event);
+  [[nodiscard]] static Order make_order(const RecordedEvent& event, const Label& label);
   [[nodiscard]] Message replace_order(const RecordedEvent& event, Order& order);
   [[nodiscard]] std::optional<Translation> translate_break(const RecordedEvent& event);
 
   Database& database_;
   std::string name_prefix_;
-  LoginStore orders_;
+  LoginStore orders_;  // Its username also names the run's rows in `record_labels`.
 };
 
 }  // namespace kestrel::fix

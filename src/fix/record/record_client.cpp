@@ -1,8 +1,10 @@
 #include "fix/record/record_client.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "client/execution_attribution.h"
 #include "core/decimal.h"
 #include "io/http_client.h"
 
@@ -18,10 +20,23 @@ Value find_value(std::initializer_list<std::pair<std::string_view, Value>> value
   return entry == values.end() ? default_value : entry->second;
 }
 
-/// A client's control character could end a FIX field, so each becomes "?".
-std::string get_client_text(const json& row, const char* key) {
-  std::string text = row.value(key, "");
+/// Returns the original bytes, which a JSON string has only if they are UTF-8.
+std::string get_bytes(const json& row, const std::string& key) {
+  const auto hex = row.find(key + "_hex");
+  return hex == row.end() ? row.value(key, "") : boost::algorithm::unhex(hex->get<std::string>());
+}
+
+/// OUCH's ClOrdID is no FIX value, so each control character becomes "?".
+std::string get_ouch_client_order_id(const json& row) {
+  std::string text = get_bytes(row, "client_order_id");
   std::ranges::replace_if(text, [](unsigned char value) { return value < ' '; }, '?');
+  return text;
+}
+
+/// An OUCH client's label can have the delimiter of FIX fields.
+std::string get_label(const json& row) {
+  std::string text = get_bytes(row, "label");
+  std::ranges::replace(text, '\x01', '?');
   return text;
 }
 
@@ -47,7 +62,7 @@ OrderTerms parse_terms(const json& row, Price price) {
   using enum OrderDuration;
   const std::string order_type = row.value("order_type", "");
   OrderTerms terms{.order_id = row.value("order_id", OrderId{}),
-                   .client_order_id = get_client_text(row, "client_order_id"),
+                   .client_order_id = get_ouch_client_order_id(row),
                    .quantity = row.value("quantity", Quantity{}),
                    .price = order_type == "market" ? static_cast<Price>(ouch::kMarketPrice) : price,
                    .time_in_force = find_value({{"ioc", kImmediateOrCancel},
@@ -95,7 +110,7 @@ RecordedEvent parse_event(const json& row) {
                       .sided_liquidity = parse_liquidity(row.value("liquidity", ""), side),
                       .reason = row.value("reason", ""),
                       .username = row.value("username", ""),
-                      .label = get_client_text(row, "label")};
+                      .label = get_label(row)};
   char separator = 0;
   std::istringstream{event.id} >> event.generation >> separator >> event.engine_index >>
       separator >> event.position.first >> separator >> event.position.second;
@@ -137,18 +152,24 @@ RecordResult<Value> RecordClient::fetch_value(const std::string& target,
   }
 }
 
+RecordResult<RecordDay> RecordClient::fetch_day() {
+  return fetch_value<RecordDay>("/api/v1/day/show", [](const HttpResponse& response) {
+    const json body = json::parse(response.body);
+    const std::uint32_t number = body.at("day_number");
+    return RecordDay{number, get_counter_generation(body.at("sequence")),
+                     body.value("generation_day_number", number)};
+  });
+}
+
 RecordResult<RecordAccess> RecordClient::fetch_access() {
-  const auto day_number =
-      fetch_value<std::uint32_t>("/api/v1/day/show", [](const HttpResponse& response) {
-        return json::parse(response.body).at("day_number").get<std::uint32_t>();
-      });
-  KESTREL_RETURN_IF_ERROR(day_number);
+  const auto day = fetch_day();
+  KESTREL_RETURN_IF_ERROR(day);
   return fetch_value<RecordAccess>("/api/v1/operator/show", [&](const HttpResponse& response) {
     const json body = json::parse(response.body);
     const auto get_text = [&](const char* key) {
       return body.at(key).is_string() ? body.at(key).get<std::string>() : "";
     };
-    return RecordAccess{get_text("name"), get_text("firm"), *day_number};
+    return RecordAccess{get_text("name"), get_text("firm"), *day};
   });
 }
 
@@ -162,6 +183,30 @@ RecordResult<RecordedPage> RecordClient::fetch_page(std::uint32_t day_number,
     parameters.emplace("cursor", cursor);
   }
   return fetch_value<RecordedPage>(format_target("/api/v1/orders/export", parameters), parse_page);
+}
+
+RecordResult<RecordedPage> RecordClient::fetch_followed_page(int generation,
+                                                             std::uint32_t day_number,
+                                                             const std::string& cursor) {
+  constexpr int kConflictStatus = 409;         // The cursor is of another generation.
+  constexpr Duration kMinSwitchInterval = 2s;  // The next node may be down, which takes time.
+  auto page = fetch_page(day_number, cursor, /*should_follow=*/true);
+  // A first page has no cursor that the node could compare with its generation.
+  if (page ? cursor.empty() : page.error().http_status != 0) {
+    const auto day = fetch_day();
+    KESTREL_RETURN_IF_ERROR(day);
+    if (day->is_restored_since(generation, day_number) ||
+        (!page && page.error().http_status == kConflictStatus)) {
+      return RecordedPage{.restored_day = *day};
+    }
+  }
+  // The fault may be in this node's link to the engine.
+  if (const MonotonicTime now = read_clocks().monotonic;
+      page && !page->warning.empty() && now >= switch_time_) {
+    url_index_ = (url_index_ + 1) % urls_.size();
+    switch_time_ = now + kMinSwitchInterval;
+  }
+  return page;
 }
 
 RecordResult<RecordedPage> RecordClient::add_changed_accounts(const FirmAccounts& previous,

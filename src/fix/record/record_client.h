@@ -53,19 +53,35 @@ struct FirmAccounts {
   std::vector<AccountId> removed_ids;  // Those that have left the firm since the previous list.
 };
 
+/// The cluster's current day.
+struct RecordDay {
+  std::uint32_t number = 0;
+  int generation = 0;
+  /// The day in which `generation` began. A node of release 0.4.0 gives only `number`.
+  std::uint32_t first_number = 0;
+
+  /// Returns whether a reader that has reached `day_number` of `read_generation` has read another
+  /// history than the cluster's.
+  [[nodiscard]] bool is_restored_since(int read_generation, std::uint32_t day_number) const {
+    return day_number > number ||
+           (read_generation != kUnknownGeneration && read_generation != generation);
+  }
+};
+
 struct RecordedPage {
   std::vector<RecordedEvent> events;
   std::string cursor;      // Empty in the last page.
   bool is_at_end = false;  // The next page has only events that are yet to happen.
   std::string warning;
-  std::string account_hash;  // Changes with the firm's accounts. Empty for the venue.
+  std::optional<RecordDay> restored_day;  // Replaces the page; see fetch_followed_page.
+  std::string account_hash;               // Changes with the firm's accounts. Empty for the venue.
   std::optional<FirmAccounts> changed_accounts;  // Set by add_changed_accounts.
 };
 
 struct RecordAccess {
   std::string operator_name;
   std::string firm_name;  // Empty for an operator of the venue.
-  std::uint32_t day_number = 0;
+  RecordDay day;
 };
 
 struct RecordError {
@@ -88,11 +104,17 @@ class RecordClient {
   [[nodiscard]] RecordResult<RecordedPage> fetch_page(std::uint32_t day_number,
                                                       const std::string& cursor,
                                                       bool should_follow);
+  /// As fetch_page. If the cluster has left `generation`, which may be kUnknownGeneration, or its
+  /// day has become lower than `day_number`, the page has only `restored_day`.
+  [[nodiscard]] RecordResult<RecordedPage> fetch_followed_page(int generation,
+                                                               std::uint32_t day_number,
+                                                               const std::string& cursor);
   /// Lists the firm's accounts if they are not `previous` in `page`.
   [[nodiscard]] RecordResult<RecordedPage> add_changed_accounts(const FirmAccounts& previous,
                                                                 RecordedPage page);
 
  private:
+  [[nodiscard]] RecordResult<RecordDay> fetch_day();
   template <typename Value>
   RecordResult<Value> fetch_value(const std::string& target, const auto& parse_response);
 
@@ -100,6 +122,7 @@ class RecordClient {
   std::string token_;
   Duration timeout_;
   std::size_t url_index_ = 0;  // Of the node that answered last.
+  MonotonicTime switch_time_;  // The earliest at which a page's warning selects the next node.
 };
 
 }  // namespace kestrel::fix

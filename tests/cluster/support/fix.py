@@ -236,7 +236,7 @@ class RawConnection:
                       SendingTime=format_time(), TargetCompID="KESTREL")
         self.next_number += 1
         body = format_fields(header | fields, "\x01") + suffix
-        data = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
+        data = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode("latin-1")
         return data + b"10=%03d\x01" % (sum(data) % 256)
 
     def send_message(self, fields, suffix=""):
@@ -273,7 +273,7 @@ class RawConnection:
         while not (match := re.search("\x0110=...\x01", self._input)):
             if not (data := self.socket.recv(1 << 16)):
                 return None
-            self._input += data.decode()
+            self._input += data.decode("latin-1")
         text, self._input = self._input[:match.end()], self._input[match.end():]
         message = parse_message(text)
         self.last_number = int(message["MsgSeqNum"])

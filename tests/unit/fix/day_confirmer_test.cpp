@@ -1,5 +1,6 @@
 #include "fix/day_confirmer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -118,6 +119,25 @@ TEST_F(DayConfirmerTest, UnconfirmedRequestMustFollowTheOpenByTheClockSkew) {
   EXPECT_EQ(find_day(5, {{Tag::kSendingTime, later_time}}), 2);
   EXPECT_EQ(find_day(5, {{Tag::kPossDupFlag, "Y"}, {Tag::kOrigSendingTime, bound}}), kStale);
   EXPECT_EQ(find_day(5, {{Tag::kPossDupFlag, "Y"}, {Tag::kOrigSendingTime, later_time}}), 2);
+}
+
+TEST_F(DayConfirmerTest, KnownBugOrderOfTodayBehindItsLogonIsNotStale) {
+  log_on(2);
+  finish_recovery();
+  const bool is_stale = find_day(2) == kStale;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
+TEST_F(DayConfirmerTest, KnownBugResendOfYesterdayIsStaleAfterAStepOfTheClientsClock) {
+  log_on(1);
+  finish_recovery();
+  const WallTime first_time = now_ - 60s;  // Before the close.
+  const WallTime stepped_time = now_ - 60s;
+  const bool is_stale =
+      find_day(2, {{Tag::kPossDupFlag, "Y"},
+                   {Tag::kSendingTime, format_timestamp(stepped_time)},
+                   {Tag::kOrigSendingTime, format_timestamp(first_time)}}) == kStale;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
 }
 
 TEST_F(DayConfirmerTest, FirstDayNeedsNoConfirmation) {

@@ -377,6 +377,18 @@ TEST_F(OrderTrackerTest, OrderIdsRestartOnlyFromTheUpperHalfOfTheirRange) {
   }
 }
 
+TEST_F(OrderTrackerTest, OrderReportOvertakesABacklogOfStatuses) {
+  constexpr std::size_t kStatusCount = 600;
+  for (std::size_t index = 0; index < kStatusCount; ++index) {
+    tracker_.on_trading_status({.symbol = *pad_text<Symbol>(std::to_string(index))});
+  }
+  tracker_.on_accepted({.order_id = OrderId{1}});
+  tracker_.process_slice(8);
+  EXPECT_THAT(output_, ElementsAre("f   /", "f   /", "80 a 0 0/10"));
+  EXPECT_EQ(tracker_.get_event_count(), 0);  // So no request waits.
+  EXPECT_EQ(collect_output().size(), kStatusCount + 1);
+}
+
 TEST_F(OrderTrackerTest, LoginsDoNotShareOrders) {
   LoginStore other_store{*database_, "U2", now_};
   EXPECT_FALSE(other_store.find_request("a"));

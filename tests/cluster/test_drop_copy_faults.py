@@ -1,0 +1,198 @@
+"""Tests that the drop copy continues, in order, through resets, restores and partial faults."""
+
+import contextlib
+import http.server
+import json
+import pathlib
+import re
+import select
+import shutil
+import threading
+import time
+
+import pytest
+
+from support.cluster import kill_nodes
+from support.fix import DropCopy, RawConnection, log_on, pause_adapter
+from support.recovery import resume_market
+from support.risk_desk import RiskDesk
+from support.session import open_session
+from support.waiting import TIMEOUT_SECONDS, wait_until
+from test_slow_disks import stall_disks
+from test_tls import TLS_PORTS, write_certificate
+
+
+@pytest.fixture
+def cluster(start_exchange):
+    return start_exchange()
+
+
+@pytest.fixture
+def drop_copy(cluster, desk):
+    cluster.passwords["copy"] = desk.create_operator("copy", "viewer").token
+    with contextlib.closing(DropCopy(cluster)) as server:
+        yield server
+
+
+def log_on_with_reset(drop_copy):
+    connection = RawConnection(drop_copy, login="copy").send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")
+    return connection
+
+
+def test_reset_repeats_the_day_before_its_unacknowledged_reports(cluster, desk, drop_copy):
+    copy = log_on(drop_copy, login="copy")
+    copy.is_answering = False
+    open_session(cluster).enter_order(1, client_order_id="yesterday")
+    desk.end_day()
+    desk.start_day()
+    open_session(cluster).enter_order(10, client_order_id="today")
+    copy.skip_to_message(ClOrdID="today")
+    copy = log_on_with_reset(drop_copy)
+    for name in ["yesterday", "yesterday", "today", "today"]:
+        copy.expect_message(ClOrdID=name)
+    copy.acknowledge_reports()
+
+    copy.is_answering = False
+    open_session(cluster, 2).execute_order(10, side="S")
+    copy.skip_to_message(ExecType="F", Account=1)
+    drop_copy.stop_process()
+    drop_copy.start_process()
+    copy = log_on_with_reset(drop_copy)
+    assert [copy.skip_to_message(Account=1)["ExecType"] for _ in range(3)] == ["0", "F", "F"]
+
+
+def test_reset_marks_the_current_day_although_the_stored_one_is_older(cluster, desk, drop_copy):
+    log_on(drop_copy, login="copy").log_out()
+    desk.end_day()
+    desk.start_day()
+    open_session(cluster).enter_order(1, client_order_id="repeat")
+    log_on_with_reset(drop_copy).expect_message(ClOrdID="repeat", PossResend="Y")
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_restore_of_an_earlier_day_is_reported_and_skips_no_event(cluster, desk, drop_copy,
+                                                                  tmp_path, is_connected):
+    drop_copy.stop_process()
+    drop_copy.command[2] = tmp_path / "copy-state"  # The restore replaces the cluster's directory.
+    drop_copy.log_path = tmp_path / "copy.log"
+    drop_copy.start_process()
+    copy = log_on(drop_copy, login="copy")
+    cluster.run_command("backup", tmp_path / "backup")
+    desk.end_day()
+    desk.start_day()
+    open_session(cluster).enter_order(1, client_order_id="voided")
+    copy.expect_message(ClOrdID="voided")
+    if not is_connected:
+        copy.log_out()
+    with pause_adapter(drop_copy):  # A restored token is refused until the market resumes.
+        cluster.run_command("down")
+        shutil.rmtree(cluster.directory)
+        cluster.run_command("restore", tmp_path / "backup")
+        cluster.start_nodes()
+        resume_market(cluster)
+    open_session(cluster).enter_order(1, client_order_id="first")
+    desk.end_day()
+    desk.start_day()
+    open_session(cluster).enter_order(1, client_order_id="second")
+    if not is_connected:
+        copy = log_on(drop_copy, copy.next_number, login="copy")
+    copy.expect_message(Headline="history_unavailable")
+    for name, execution_type in [("first", 0), ("first", "C"), ("second", 0)]:
+        copy.expect_message(ClOrdID=name, ExecType=execution_type)
+
+
+def test_stalled_disk_of_any_backup_delays_no_report(cluster, drop_copy):
+    copy = log_on(drop_copy, login="copy")
+    session, leader = open_session(cluster), cluster.find_leader("engine-0")
+    for replica in cluster.get_nodes("engine-0"):
+        if replica is not leader:
+            with stall_disks([replica]):
+                for name in ["first", "second"]:  # A sync may have been in progress.
+                    session.enter_order(1, client_order_id=name)
+                    copy.expect_message(ClOrdID=name)
+
+
+def test_admin_node_that_reaches_no_engine_is_left(cluster, desk):
+    admin = cluster.nodes["admin-0"]
+
+    class IsolatedNodeHandler(http.server.BaseHTTPRequestHandler):
+        """Answers as a node whose connections to the engines are refused."""
+
+        def do_GET(self):
+            is_export = self.path.startswith("/api/v1/orders/export")
+            status, text = (200, "") if is_export else admin.send_request(
+                "GET", self.path, token=cluster.passwords["copy"])
+            self.send_response(status)
+            for header in [("Kestrel-Admin-Node", admin.name), ("Kestrel-At-End", "true"),
+                           ("Kestrel-Cursor", "0-1-0-1-0-0-0-1-0-0-0"),
+                           ("Kestrel-Warning", "engine 0 is unavailable"),
+                           ("Content-Length", len(text.encode()))]:
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), IsolatedNodeHandler) as server:
+        urls = f"http://127.0.0.1:{server.server_port},http://{admin.http_address}"
+
+        class IsolatedDropCopy(DropCopy):
+            def list_cluster_options(self):
+                return ["--drop-copy", "--admin-urls", urls]
+
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        cluster.passwords["copy"] = desk.create_operator("copy", "viewer").token
+        with contextlib.closing(IsolatedDropCopy(cluster)) as drop_copy:
+            open_session(cluster).enter_order(1, client_order_id="order")
+            log_on(drop_copy, login="copy").expect_message(ClOrdID="order")
+        with desk.start_command("orders export --follow --format jsonl --url", urls) as command:
+            try:
+                assert select.select([command.stdout], [], [], TIMEOUT_SECONDS)[0]
+                assert json.loads(command.stdout.readline())["client_order_id"] == "order"
+            finally:
+                command.kill()
+        server.shutdown()
+
+
+@pytest.mark.xfail(reason="drop_copy_stops_at_open_with_engine_down: all engines share one day",
+                   strict=True, raises=pytest.fail.Exception)
+def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_copy):
+    desk.apply_action("account set-engines 1 0")
+    desk.end_day()
+    desk.start_day()
+    copy = log_on(drop_copy, login="copy")
+    desk.end_day()
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    with desk.start_command(desk.format_day_command("start")) as command:
+        wait_until(lambda: desk.fetch_json("day show")["day_number"] == 3)
+        command.kill()
+    open_session(cluster).enter_order(1, client_order_id="order")
+    copy.socket.settimeout(5)
+    try:
+        copy.expect_message(ClOrdID="order")
+    except TimeoutError:
+        pytest.fail("the drop copy has no report of engine 0")
+
+
+def test_https_polls_share_the_trusted_authorities(init_exchange, monkeypatch):
+    cluster = init_exchange("tls_certificate_path=tls.crt", "tls_key_path=tls.key",
+                            f"nodes.admin-0.tls_port={TLS_PORTS[0]}")
+    write_certificate(cluster)
+    cluster.start_nodes()
+    trust_path = cluster.directory / "trusted.pem"
+    trust_path.write_text("# padding\n" * 100_000 + (cluster.directory / "tls.crt").read_text())
+    cluster.passwords["copy"] = RiskDesk(cluster).create_operator("copy", "viewer").token
+    monkeypatch.setenv("SSL_CERT_FILE", str(trust_path))
+
+    class HttpsDropCopy(DropCopy):
+        def list_cluster_options(self):
+            return ["--drop-copy", "--admin-urls", f"https://{self.host}:{TLS_PORTS[0]}"]
+
+    start_time = time.monotonic()
+    with contextlib.closing(HttpsDropCopy(cluster)) as drop_copy:
+        copy, session = log_on(drop_copy, login="copy"), open_session(cluster)
+        for _ in range(20):
+            session.enter_order(1)
+            copy.expect_message(ExecType=0)
+        counters = pathlib.Path(f"/proc/{drop_copy.process.pid}/io").read_text()
+    read_count = int(re.search(r"rchar: (\d+)", counters)[1]) // trust_path.stat().st_size
+    assert 1 <= read_count <= 2 + (time.monotonic() - start_time) // 10
