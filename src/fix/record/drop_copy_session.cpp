@@ -44,7 +44,7 @@ DropCopySession::DropCopySession(AdapterContext& context, const Logon& logon, Re
     state_.resend_time = context_.now.wall;
     state_.generation = access_.day.generation;
     start_day(access_.day.number);
-  } else if (access_.day.is_restored_since(state_.generation, state_.day_number)) {
+  } else if (state_.generation != access_.day.generation) {
     start_generation(access_.day);
   }
   engine_.accept_logon(logon);
@@ -69,7 +69,8 @@ void DropCopySession::load_state() {
       [&](SQLite::Statement& row) { read_columns(row, state_.generation, state_.first_number); },
       access_.operator_name, state_.run_number);
   saved_state_ = state_;
-  if (state_.generation == kUnknownGeneration) {  // Release 0.4.0 has stored the run.
+  // Release 0.4.0 has stored no generation. Only a restore lowers the day.
+  if (state_.generation == kUnknownGeneration && state_.day_number <= access_.day.number) {
     state_.generation = state_.cursor.empty() ? access_.day.generation : std::stoi(state_.cursor);
   }
   FirmAccounts accounts;

@@ -188,15 +188,13 @@ RecordResult<RecordedPage> RecordClient::fetch_page(std::uint32_t day_number,
 RecordResult<RecordedPage> RecordClient::fetch_followed_page(int generation,
                                                              std::uint32_t day_number,
                                                              const std::string& cursor) {
-  constexpr int kConflictStatus = 409;         // The cursor is of another generation.
   constexpr Duration kMinSwitchInterval = 2s;  // The next node may be down, which takes time.
   auto page = fetch_page(day_number, cursor, /*should_follow=*/true);
   // A first page has no cursor that the node could compare with its generation.
   if (page ? cursor.empty() : page.error().http_status != 0) {
     const auto day = fetch_day();
     KESTREL_RETURN_IF_ERROR(day);
-    if (day->is_restored_since(generation, day_number) ||
-        (!page && page.error().http_status == kConflictStatus)) {
+    if (day->generation != generation) {
       return RecordedPage{.restored_day = *day};
     }
   }

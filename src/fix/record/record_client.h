@@ -59,13 +59,6 @@ struct RecordDay {
   int generation = 0;
   /// The day in which `generation` began. A node of release 0.4.0 gives only `number`.
   std::uint32_t first_number = 0;
-
-  /// Returns whether a reader that has reached `day_number` of `read_generation` has read another
-  /// history than the cluster's.
-  [[nodiscard]] bool is_restored_since(int read_generation, std::uint32_t day_number) const {
-    return day_number > number ||
-           (read_generation != kUnknownGeneration && read_generation != generation);
-  }
 };
 
 struct RecordedPage {
@@ -104,8 +97,7 @@ class RecordClient {
   [[nodiscard]] RecordResult<RecordedPage> fetch_page(std::uint32_t day_number,
                                                       const std::string& cursor,
                                                       bool should_follow);
-  /// As fetch_page. If the cluster has left `generation`, which may be kUnknownGeneration, or its
-  /// day has become lower than `day_number`, the page has only `restored_day`.
+  /// As fetch_page. If the cluster has left `generation`, the page has only `restored_day`.
   [[nodiscard]] RecordResult<RecordedPage> fetch_followed_page(int generation,
                                                                std::uint32_t day_number,
                                                                const std::string& cursor);
