@@ -412,9 +412,13 @@ TEST_F(TrimmedExecutionTest, CursorThatMissedNothingNeedsNoEventOfItsGeneration)
   trim_journals();
   start_next_generation();
   log_in(kAccount);
+  start_load({{}, {}}, {10, 10});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), std::vector<StreamEvent>{});
+
   start_load({{}, {}}, {10, 12});  // Two of those executions are void.
   ASSERT_TRUE(run_until_loaded());
-  EXPECT_EQ(gateways_[0]->executions[kTag], std::vector<StreamEvent>{});
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), std::vector<StreamEvent>{});
 }
 
 // stream-9

@@ -1,0 +1,17 @@
+# rejects_list_claims_to_be_complete: `orders rejects` lacks an engine's reject, yet claims to be complete
+
+Status: open
+
+Found by: a model tester.
+
+Symptom: An engine outage outlasted a disconnected client's `resume_timeout`. The order export had the order's reject,
+and the list had neither it nor a later `complete_after`.
+
+Cause: Only a session records a reject. `AccountTable::apply_response` drops a response for an account that the gateway
+has released.
+
+Fix: None yet. That function needs the gateway's `RejectLog`.
+
+Test: `test_engine_reject_after_the_end_of_its_session_is_listed` is an expected failure.
+
+Cost: None.
