@@ -127,7 +127,9 @@ def count_kill_rows(cluster):
 
 def store_kill_as_earlier_release(cluster, location):
     """Stop the cluster, with a kill's record only in a "spool" or a "fallback" directory."""
-    RiskDesk(cluster).run_command("account kill 1 --reason runaway")
+    # With a second URL, a slow kill would be repeated there, and have a row in each file.
+    RiskDesk(cluster).run_command("account kill 1 --reason runaway --url",
+                                  f"http://{cluster.nodes['admin-0'].http_address}")
     wait_for_value(lambda: count_kill_rows(cluster), 0)
     cluster.run_command("down")
     paths = list(cluster.directory.glob("data/admin-*/*.jsonl"))
