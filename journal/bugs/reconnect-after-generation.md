@@ -1,6 +1,6 @@
 # reconnect-after-generation: a reconnect took another client's account in a new generation
 
-Status: fixed.
+Status: partly fixed
 
 Found by: a model tester, before the release of 0.4.0.
 
@@ -16,4 +16,4 @@ refuse the client that has the account.
 Test: `test_reconnect_in_a_new_generation_leaves_a_moved_account_with_its_client`, and
 `MovedAccountTest.OnlyAReconnectExcludesTheMovedAccountsWhetherUsedOrNot`.
 
-Cost: A client that had not learned of its loss before the old generation ended can still get the account. docs/clients.md says so.
+Cost: A client that had not learned of its loss before the old generation ended can still get the account. `test_client_that_missed_its_loss_stops_in_a_new_generation`, an expected failure, shows that.

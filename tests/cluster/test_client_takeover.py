@@ -224,3 +224,16 @@ def test_client_gets_each_execution_of_two_generations_after_a_skipped_number(cl
         if isinstance(client, CppClient):
             counts = client.run_command("get_execution_counts").split()
             assert list(map(int, counts)) == expected_counts[seen_count:]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/reconnect-after-generation.md")
+def test_client_that_missed_its_loss_stops_in_a_new_generation(cluster, client):
+    cluster.gateways[0].kill()
+    open_session(cluster, 1, gateway_index=1)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    while (event := client.run_command("next_event")) == "system_event":
+        pass
+    if not event.startswith("stopped"):
+        pytest.fail(f"the client continued with {event!r}")

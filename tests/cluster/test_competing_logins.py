@@ -352,3 +352,14 @@ def test_new_generation_replays_a_login_that_yielded_after_a_sequencer_restart(s
     kill_nodes(cluster.get_nodes("sequencer"))
     cluster.run_command("down", "--force")
     cluster.run_command("new-generation", "--accept-data-loss")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/abandoned-takeover.md")
+def test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_account(start_exchange):
+    cluster = start_exchange()
+    open_numbered_session(cluster, 2, 1)
+    later_session = open_session(cluster, 1, 1)
+    if receive_grants(send_login(cluster, 1, 0, number_login("T", 1))):
+        pytest.fail("the abandoned takeover got the account")
+    later_session.enter_order(1)

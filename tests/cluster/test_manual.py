@@ -5,6 +5,7 @@ import re
 import tomllib
 
 from support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_kestrel, run_program
+from support.risk_desk import RiskDesk
 
 MANUAL_PATHS = [REPOSITORY_DIRECTORY / "README.md", *REPOSITORY_DIRECTORY.glob("docs/*.md")]
 SOURCE_DIRECTORIES = ["benchmarks", "clients", "docs", "journal", "src", "tests", "tools"]
@@ -94,3 +95,19 @@ def test_every_generated_setting_is_described(init_cluster):
             if not isinstance(value, dict) and key not in ("hosts", "nodes")}
     text = "".join(path.read_text() for path in MANUAL_PATHS)
     assert {key for key in keys if f"`{key}`" not in text} == set()
+
+
+def test_each_scheduled_job_of_a_day_can_be_repeated(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.end_day()
+    [jobs] = [commands for commands, _ in list_steps(read_page("docs/market.md"))
+              if "day start" in commands]
+    shell = Shell(tmp_path)
+    shell.run_commands(f"PATH={BUILD_DIRECTORY}:$PATH KESTREL_CONFIG={cluster.directory} N=2\n")
+    finished_jobs = []
+    for job, expected_phase in zip(jobs.splitlines(), ["call", "continuous", "call", "closed"],
+                                   strict=True):
+        finished_jobs.append(job.split("#")[0] + "|| exit 1\n")
+        shell.run_commands(finished_jobs[-1] + "".join(finished_jobs))
+        assert desk.fetch_json("instrument status SYM000")["phase"] == expected_phase
