@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by: a lead of a model tester, and then measured.
+Found by: a model tester.
 
 Symptom: With 12,000 instruments and 10,000 sessions that have sent `+report_status`, `market halt` silenced the gateway for 35 s. Every session was closed, and cancel on disconnect canceled a bystander's order.
 

@@ -26,6 +26,11 @@ ConditionalLoginReply AccountGrants::decide_login(GatewayId gateway_id,
   ConditionalLoginReply reply{.acquire = {.status = login_records_.check_login(request),
                                           .account_id = request.account_id,
                                           .tag = request.tag}};
+  if (reply.acquire.status == RequestStatus::kOk && request.expected_epoch != Epoch{} &&
+      has_session_without_epoch(request.account_id) &&
+      state_.get_rule_version() >= RuleVersion::kRelease041) {
+    reply.acquire.status = RequestStatus::kStaleEpoch;
+  }
   if (reply.acquire.status == RequestStatus::kOk) {
     const Sequence sequence = state_.get_last_sequence() + 1;
     reply = take_account(gateway_id, make_acquire_request(request),
@@ -109,6 +114,11 @@ AcquireReply AccountGrants::acquire_account(GatewayId gateway_id, const AcquireR
     }
   }
   return reply;
+}
+
+bool AccountGrants::has_session_without_epoch(AccountId account_id) const {
+  return login_records_.get_last_ordinal(account_id) != LoginOrdinal{} &&
+         !session_epochs_.has_epoch(account_id);
 }
 
 bool AccountGrants::has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,

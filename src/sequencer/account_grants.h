@@ -37,6 +37,9 @@ class AccountGrants {
   [[nodiscard]] ConditionalLoginReply take_account(GatewayId gateway_id, AcquireRequest request,
                                                    std::uint64_t client_token);
   [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
+  /// Returns whether the newest session began during a kill, and has had no grant. Every epoch that
+  /// a client knows is then of an earlier session.
+  [[nodiscard]] bool has_session_without_epoch(AccountId account_id) const;
   /// Returns whether another session has taken the account since `expected_epoch`.
   [[nodiscard]] bool has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
                                      Epoch expected_epoch);

@@ -461,6 +461,20 @@ TEST_P(LoginOrderTest, ConditionalLoginAcceptsTheEpochOfAKillButNoLaterOne) {
               ElementsAre("login 1", "event S"));
 }
 
+TEST_P(LoginOrderTest, ConditionalLoginSeesASessionThatBeganAndEndedDuringAKill) {
+  config.gateway.resume_timeout = 50ms;
+  start_session().disconnect();
+  change_account(EventType::kAccountKilled, EpochChange{});
+  start_session("TRADER", GetParam()).disconnect();
+  get_cluster().run_for(200ms);
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  for (const std::uint64_t epoch : {2, 3}) {  // The first session's, and the kill's.
+    EXPECT_THAT(
+        connect_client(make_conditional_login("TRADER", epoch), GetParam()).receive_packets(100ms),
+        testing::Contains("closed"));
+  }
+}
+
 TEST_P(LoginOrderTest, ReductionsBeforeADisconnectPrecedeTheNextFence) {
   for (const bool is_granted : {false, true}) {
     const std::uint32_t order_id = is_granted ? 3 : 1;
