@@ -14,4 +14,4 @@ opens its files again each second.
 
 Test: `SegmentFileTest.ReadErrorIsNotTheEndOfAStoredLog`.
 
-Cost: A standby whose log has a permanently unreadable sector stays `failing`, and needs a new directory.
+Cost: At first, [a bad sector stopped the standby](standby_stops_at_bad_sector.md).

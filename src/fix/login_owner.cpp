@@ -15,7 +15,7 @@ int compute_password_tag(const LogonCredentials& credentials) {
   return hash[0] << 16 | hash[1] << 8 | hash[2];
 }
 
-/// Decides for rows of 0.4.0 or earlier, which have no password tag.
+/// Returns whether the stored rows are of another generation, and of none of `account_ids`.
 bool has_only_other_accounts(Database& database, const std::string& username, int generation,
                              std::span<const AccountId> account_ids) {
   bool has_other_account = false;
@@ -57,21 +57,16 @@ void claim_stored_login(Database& database, const LogonCredentials& credentials,
   const int password_tag = compute_password_tag(credentials);
   // Version 0.4.0 ignores this table, so it needs no schema version.
   database.execute_statement(
-      "CREATE TABLE IF NOT EXISTS login_owners (username PRIMARY KEY, generation, password_tag) "
+      "CREATE TABLE IF NOT EXISTS login_owners (username PRIMARY KEY, password_tag) "
       "WITHOUT ROWID");
-  std::optional<std::pair<int, int>> owner;  // The generation and the password tag.
+  std::optional<int> stored_tag;
   database.query_rows(
-      "SELECT generation, password_tag FROM login_owners WHERE username = ?",
-      [&](SQLite::Statement& row) {
-        auto& [stored_generation, stored_tag] = owner.emplace();
-        read_columns(row, stored_generation, stored_tag);
-      },
-      username);
-  if (owner == std::pair{generation, password_tag}) {
+      "SELECT password_tag FROM login_owners WHERE username = ?",
+      [&](SQLite::Statement& row) { read_columns(row, stored_tag.emplace()); }, username);
+  if (stored_tag == password_tag) {
     return;
   }
-  if (owner ? owner->first != generation && owner->second != password_tag
-            : has_only_other_accounts(database, username, generation, account_ids)) {
+  if (has_only_other_accounts(database, username, generation, account_ids)) {
     spdlog::warn("deleting the stored state of {}, which may be another login's", username);
     delete_login_rows(database, username);
     SessionStore{database, username}.push_report(
@@ -79,8 +74,7 @@ void claim_stored_login(Database& database, const LogonCredentials& credentials,
                   "the stored reports of an earlier generation may be another login's, and are "
                   "deleted; reconcile with the trade export"));
   }
-  database.execute_statement("REPLACE INTO login_owners VALUES (?, ?, ?)", username, generation,
-                             password_tag);
+  database.execute_statement("REPLACE INTO login_owners VALUES (?, ?)", username, password_tag);
 }
 
 }  // namespace kestrel::fix

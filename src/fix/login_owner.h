@@ -9,9 +9,9 @@
 namespace kestrel::fix {
 
 /// A username names one login only within a generation: a restore can remove the login, and another
-/// firm can then get that username, and even the same account ids. So a logon in another
-/// `generation` keeps the stored rows only if it has the password of the previous one. Otherwise
-/// this deletes all but the sequence numbers, and queues a News. Call it at each gateway login.
+/// firm can then get that username. If a logon has another `generation`, another password and none
+/// of the stored accounts, this deletes all but the sequence numbers, and queues a News. Call it at
+/// each gateway login.
 void claim_stored_login(Database& database, const LogonCredentials& credentials, int generation,
                         std::span<const AccountId> account_ids);
 

@@ -186,7 +186,12 @@ class StandbyProcess {
       disk_ = std::move(*disk);
     }
     if (!follower_) {
-      auto follower = Follower::open(*disk_, deployment_.cluster, genesis_);
+      // An error that repeats may be a bad sector, whose data the cluster can replace.
+      constexpr int kMaxStrictOpenCount = 2;
+      const bool skips_bad_sectors =
+          failed_open_count_ >= kMaxStrictOpenCount && has_healthy_replica();
+      auto follower = Follower::open(*disk_, deployment_.cluster, genesis_, skips_bad_sectors);
+      failed_open_count_ = follower ? 0 : std::min(failed_open_count_ + 1, kMaxStrictOpenCount);
       KESTREL_RETURN_IF_ERROR(follower);
       follower_ = std::move(*follower);
     }
@@ -198,6 +203,18 @@ class StandbyProcess {
       return make_error("{}: {}", format_node_name(node.id), result.error().message);
     }
     return {};
+  }
+
+  /// A request without a genesis id gets only a header.
+  bool has_healthy_replica() {
+    prefetch_.reset();
+    return std::ranges::any_of(std::views::iota(0, int{kReplicaCount}), [this](int index) {
+      const std::string body =
+          send_copy_request(*deployment_.find_node(make_sequencer_node(index)), {}).value_or("");
+      Bytes bytes = std::as_bytes(std::span{body});
+      const auto header = consume_value<ReplyHeader>(bytes);
+      return header && header->status.is_healthy && header->generation == genesis_.generation;
+    });
   }
 
   void close_follower() {
@@ -349,6 +366,7 @@ class StandbyProcess {
   std::array<Link, kReplicaCount> links_;  // Of the only Transfer in progress.
   std::optional<Transfer> prefetch_;       // The expected next request.
   unsigned next_recorded_generation_ = 0;
+  int failed_open_count_ = 0;  // Consecutive ones.
 
   std::mutex audit_record_mutex_;  // Guards the next member and its file.
   AuditSizes recorded_audit_sizes_;

@@ -24,14 +24,17 @@ Result<> check_genesis_id(const LogCursor& cursor, const Genesis& genesis) {
 }  // namespace
 
 Result<std::unique_ptr<Follower>> Follower::open(Disk& disk, const ClusterConfig& config,
-                                                 const Genesis& genesis) {
-  const auto log_end = find_last_stored_cursor(disk);
+                                                 const Genesis& genesis, bool skips_bad_sectors) {
+  TolerantReader tolerant_reader{disk};
+  DiskReader& reader = skips_bad_sectors ? static_cast<DiskReader&>(tolerant_reader) : disk;
+  const auto log_end = find_last_stored_cursor(reader);
   KESTREL_RETURN_IF_ERROR(log_end);
   KESTREL_RETURN_IF_ERROR(check_genesis_id(*log_end, genesis));
   auto journal = JournalCopy::open(disk, config, genesis);
   KESTREL_RETURN_IF_ERROR(journal);
-  std::unique_ptr<Follower> follower{new Follower{disk, config, genesis, std::move(*journal)}};
-  const auto checkpoint = read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions);
+  std::unique_ptr<Follower> follower{
+      new Follower{disk, config, genesis, std::move(*journal), skips_bad_sectors}};
+  const auto checkpoint = read_newest_checkpoint(reader, kStateCheckpointName, kCheckpointVersions);
   KESTREL_RETURN_IF_ERROR(checkpoint);
   if (*checkpoint) {
     follower->checkpoint_index_ = (*checkpoint)->index;
@@ -42,8 +45,9 @@ Result<std::unique_ptr<Follower>> Follower::open(Disk& disk, const ClusterConfig
 }
 
 Follower::Follower(Disk& disk, const ClusterConfig& config, const Genesis& genesis,
-                   JournalCopy journal)
+                   JournalCopy journal, bool skips_bad_sectors)
     : disk_{disk},
+      log_reader_{skips_bad_sectors ? static_cast<DiskReader&>(tolerant_reader_) : disk},
       journal_{std::move(journal)},
       context_{make_sequencer_node(), 1, config, genesis, transport_, metrics_},
       sequencer_{context_, channels_,
@@ -111,7 +115,7 @@ Result<> Follower::start_when_journal_is_complete() {
     KESTREL_RETURN_IF_ERROR(store_checkpoint(image->get_cursor().index, image->bytes));
     KESTREL_RETURN_IF_ERROR(remove_segments_from(disk_, 0));  // A gap would follow them.
   }
-  const auto log_end = replay_stored_log(disk_, machine_);
+  const auto log_end = replay_stored_log(log_reader_, machine_);
   KESTREL_RETURN_IF_ERROR(log_end);
   KESTREL_RETURN_IF_ERROR(journal_result_);
   log_end_ = *log_end;

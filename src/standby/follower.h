@@ -9,6 +9,7 @@
 #include "sequencer/replayed_sequencer.h"
 #include "standby/journal_copy.h"
 #include "standby/messages.h"
+#include "storage/tolerant_reader.h"
 
 namespace kestrel::standby {
 
@@ -25,10 +26,13 @@ struct SyncedExtent {
 /// reaches that checkpoint. Every method blocks. After a failure, open a new Follower.
 class Follower {
  public:
-  /// The arguments must outlive the result.
+  /// The arguments must outlive the result. With `skips_bad_sectors`, an unreadable log or
+  /// checkpoint counts as corrupt, and is overwritten. Set it only while a replica can replace
+  /// that.
   [[nodiscard]] static Result<std::unique_ptr<Follower>> open(Disk& disk,
                                                               const ClusterConfig& config,
-                                                              const Genesis& genesis);
+                                                              const Genesis& genesis,
+                                                              bool skips_bad_sectors = false);
   /// After a failed sync, the next Follower must not trust the cached pages.
   ~Follower() { journal_.evict_cache(); }
 
@@ -51,7 +55,8 @@ class Follower {
   [[nodiscard]] std::uint64_t get_synced_index() const { return log_end_.index; }
 
  private:
-  Follower(Disk& disk, const ClusterConfig& config, const Genesis& genesis, JournalCopy journal);
+  Follower(Disk& disk, const ClusterConfig& config, const Genesis& genesis, JournalCopy journal,
+           bool skips_bad_sectors);
 
   [[nodiscard]] SequenceRange get_missing_range() const {
     return journal_.get_missing_range(start_sequence_);
@@ -64,6 +69,8 @@ class Follower {
   Result<> store_checkpoint(std::uint64_t index, Bytes image);
 
   Disk& disk_;
+  TolerantReader tolerant_reader_{disk_};
+  DiskReader& log_reader_;  // One of those two.
   JournalCopy journal_;
   Result<> journal_result_;  // The first failure to append the events of `sequencer_`.
 

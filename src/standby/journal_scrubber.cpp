@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "standby/journal_copy.h"
+#include "storage/tolerant_reader.h"
 #include "stream/server/journal_catalog.h"
 #include "stream/server/journal_scrub.h"
 
@@ -62,23 +63,34 @@ Result<bool> JournalScrubber::verify_closed_file(SequenceRange range,
 
 // Unlike JournalScrub, a reader also has the tail file, and follows a concurrent writer.
 Result<bool> JournalScrubber::verify_open_file(SequenceRange range) {
-  TradeJournalReader reader{disk_, layout_};
+  TolerantReader files{disk_};
+  TradeJournalReader reader{files, layout_};
   for (std::size_t block_count = 0; !range.is_empty(); ++block_count) {
     if (block_count % kStepBlockCount == 0) {
       KESTREL_RETURN_IF_ERROR(callbacks_.wait_for_step());
     }
     const EventSpan events = reader.find_events(range.after + 1, range.get_count());
-    if (events.empty()) {
-      return false;
+    if (events.empty()) {  // An unreadable block is replaced only once its file is closed.
+      return files.check_reads().map([] { return false; });
     }
     range.after = events.back().sequence;
   }
   return true;
 }
 
-/// The damaged file stays until its replacement is complete.
-Result<> JournalScrubber::rebuild_file(SequenceRange range, LostRanges lost_ranges) {
-  TradeJournalReader reader{disk_, layout_};
+Result<> JournalScrubber::rebuild_file(SequenceRange range, const LostRanges& lost_ranges) {
+  Result<> result = write_replacement(range, lost_ranges);
+  if (!result) {  // The next attempt would also continue a file that stays.
+    std::ignore = disk_.unlink_file(layout_.format_name(range.last, JournalFileKind::kOpen));
+  }
+  return result;
+}
+
+/// The damaged file stays until its replacement is complete. It also stays if a replica omits an
+/// event after a read has failed, because it may have the only copy.
+Result<> JournalScrubber::write_replacement(SequenceRange range, LostRanges lost_ranges) {
+  TolerantReader files{disk_};
+  TradeJournalReader reader{files, layout_};
   TradeJournalWriter writer{disk_, layout_};
   const auto append_events = [&](EventSpan events) {
     lost_ranges.remove_range({events.front().sequence - 1, events.back().sequence});
@@ -99,6 +111,14 @@ Result<> JournalScrubber::rebuild_file(SequenceRange range, LostRanges lost_rang
       return make_error("the reply does not have the events after sequence {}", hole.after);
     }
     hole.last = header->covered_sequence;
+    std::uint64_t received_count = 0;
+    KESTREL_RETURN_IF_ERROR(visit_blocks(payload, hole, [&](EventSpan events) {
+      received_count += events.size();
+      return Result<>{};
+    }));
+    if (received_count < hole.get_count()) {
+      KESTREL_RETURN_IF_ERROR(files.check_reads());
+    }
     lost_ranges.add_range(hole);
     KESTREL_RETURN_IF_ERROR(visit_blocks(payload, hole, append_events));
     KESTREL_RETURN_IF_ERROR(writer.skip_through(hole.last));

@@ -38,7 +38,8 @@ class JournalScrubber {
  private:
   Result<bool> verify_closed_file(SequenceRange range, const LostRanges& lost_ranges);
   Result<bool> verify_open_file(SequenceRange range);
-  Result<> rebuild_file(SequenceRange range, LostRanges lost_ranges);
+  Result<> rebuild_file(SequenceRange range, const LostRanges& lost_ranges);
+  Result<> write_replacement(SequenceRange range, LostRanges lost_ranges);
 
   Disk& disk_;
   const Genesis& genesis_;

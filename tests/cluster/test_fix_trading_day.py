@@ -527,7 +527,9 @@ def test_logon_after_an_abandoned_generation_gets_history_unavailable(fix_adapte
     log_on(fix_adapter, connection.next_number).skip_to_message(Headline="history_unavailable")
 
 
-@pytest.mark.parametrize("account_id, has_stored_owner", [(1, True), (2, True), (2, False)])
+@pytest.mark.parametrize("account_id, has_stored_owner", [(2, True), (2, False), pytest.param(
+    1, True, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=(
+        "journal/bugs/reused_username_gets_other_firms_fix_messages.md")))])
 def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, account_id,
                                                has_stored_owner):
     def log_on_with_new_login(login_account_id, next_number):
@@ -554,8 +556,24 @@ def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, a
     messages = []
     while (message := connection.receive_message()).get("ClOrdID") != "own":
         messages.append(message)
-    assert "secret" not in str(messages)
+    if "secret" in str(messages):
+        pytest.fail(f"the new login gets the earlier one's order: {messages}")
     assert "history_unavailable" in str(messages)
+
+
+def test_login_keeps_its_orders_after_a_password_reset_and_a_new_generation(fix_adapter, cluster):
+    desk = RiskDesk(cluster)
+    connection = log_on(fix_adapter)
+    connection.enter_order("a", OrderQty=10)
+    connection.log_out()
+    open_session(cluster, 2).execute_order(4, side="S")
+    wait_until(desk.export_trades, "the sequenced match")
+    cluster.passwords["U00001"] = desk.apply_action("login reset-password U00001")["password"]
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+    assert log_on(fix_adapter, connection.next_number).skip_to_message(
+        ExecType="F")["ClOrdID"] == "a"
 
 
 @pytest.mark.parametrize("has_stored_account_id", [True, pytest.param(

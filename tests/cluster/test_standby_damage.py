@@ -1,5 +1,7 @@
 """Tests a standby whose files are damaged or outdated: its scrub, and what a promotion installs."""
 
+import contextlib
+import fcntl
 import http.server
 import itertools
 import os
@@ -212,6 +214,56 @@ def test_standby_that_is_behind_keeps_the_day_that_its_source_has_trimmed(start_
             wait_until(lambda: reply_count >= 2, "a reply that the standby has applied")
         finally:
             server.shutdown()
+    assert RiskDesk(promote_standby(cluster, standby)[0]).export_trades() == trades
+
+
+@contextlib.contextmanager
+def fail_reads(standby, path):
+    """Fail every read of `path` by the running standby."""
+    trace_path = standby.directory.with_name("trace")
+    trace_path.touch()
+    tracer = subprocess.Popen(
+        ["strace", "--quiet=all", "--follow-forks", f"--attach={standby.get_pid()}",
+         f"--output={trace_path}", "--trace=pread64", "--inject=pread64:error=EIO",
+         f"--trace-path={path}"])
+    try:
+        wait_until(lambda: "INJECTED" in trace_path.read_text(), "a failed read")
+        yield
+    finally:
+        tracer.terminate()
+        tracer.wait()
+
+
+def test_standby_replaces_a_log_that_stays_unreadable(start_with_standby):
+    cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
+    fill_copy(cluster, standby)
+    standby.kill_process()
+    path = max(standby.directory.glob("sequencer/state-*.checkpoint"))
+    lock = os.open(standby.directory, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)  # As a promotion does, so that the standby reads nothing yet.
+    standby.start_process()
+    threading.Thread(target=lambda: wait_until(standby.is_traced) and os.close(lock)).start()
+    with fail_reads(standby, path):
+        RiskDesk(cluster).run_command("account withdraw 1 1")
+
+
+def test_scrub_keeps_an_unreadable_file_that_the_cluster_has_lost(start_with_standby,
+                                                                  promote_standby):
+    cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
+    desk = RiskDesk(cluster)
+    fill_copy(cluster, standby)
+    trades = desk.export_trades()
+    path = min(standby.directory.glob("sequencer/*.segment"))
+    cluster.run_command("down")
+    for replica_path in cluster.directory.glob(f"data/sequencer-?/{path.name}"):
+        replica_path.unlink()
+    cluster.start_nodes()
+    wait_until(lambda: len(list(cluster.directory.glob("data/sequencer-?/trades.lost"))) == 3
+               and "has lost" in desk.run_command("trades export", expected_exit_code=1).stderr,
+               "the loss to be known")
+    with fail_reads(standby, path):
+        count = standby.fetch_metric("standby_scrubs_total")
+        wait_until(lambda: standby.fetch_metric("standby_scrubs_total") >= count + 3, "scrubs")
     assert RiskDesk(promote_standby(cluster, standby)[0]).export_trades() == trades
 
 

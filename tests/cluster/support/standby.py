@@ -77,6 +77,15 @@ class Standby(contextlib.AbstractContextManager["Standby"]):
             self._process.kill()
             self._process.wait()
 
+    def get_pid(self) -> int:
+        assert self._process
+        return self._process.pid
+
+    def is_traced(self) -> bool:
+        """Return whether a tracer has attached to every thread."""
+        return all("TracerPid:\t0\n" not in path.read_text()
+                   for path in pathlib.Path(f"/proc/{self.get_pid()}/task").glob("*/status"))
+
     def send_signal(self, signal_number: signal.Signals) -> None:
         assert self._process
         self._process.send_signal(signal_number)
