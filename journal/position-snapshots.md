@@ -31,13 +31,15 @@ Each entry counts its executions, from which the gateway knows when it has all t
 
 ## Measured
 
-On three CPUs of a busy host, one run each. The times before are the tester's.
+On three CPUs of a busy host, one run each. The first two times before are the tester's.
 
 | Case | Before | After |
 |---|---|---|
 | First Accepted after a gateway's crash, at 20 million executions | 4.7 s | 0.08 s, with the end marker |
 | First Accepted of a login while the sequencer's disks stall for 8 s | 7.0 s | 0.01 s |
+| 1,667 logins at once, after 20 s at an offered 200,000 orders/s: median and last | 1.60 and 2.78 s | 0.46 and 0.72 s |
 
+Without limits, those logins took 0.31 and 0.35 s, so both miss 250 ms on these CPUs, which the cluster and the Python client shared. The difference was not traced.
 An hour at peak was not run. A login reads one entry for each instrument that the account has traded, and the events by which the service lags.
 
 `stream_benchmark --benchmark_filter=apply_at_account_service`, in ns for each report, with 600 instruments, two or three runs. The tables grow during the run.
