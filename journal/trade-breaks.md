@@ -39,7 +39,7 @@ The account's retained credit rises by the value, until the engines have reporte
 An execution cursor counts breaks. A client that follows the 0.3.1 manual counts only Executed, so after a live break its cursor would
 be low, and its next login would repeat an execution. Such a session is therefore closed at a live break, and the end marker corrects it.
 
-A killed account has no owner, so no live report. Its session is closed if the ledger's count of breaks exceeds that of the kill's fences.
+A killed account has no owner, so [every gateway gets its break](bugs/break_closes_killed_session.md).
 
 ## Cost
 

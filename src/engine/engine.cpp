@@ -148,6 +148,7 @@ void Engine::set_rule_version(RuleVersion version) {
   rule_version_ = version;
   responses_.set_rule_version(version);
   jobs_.set_rule_version(version);
+  breaker_.set_rule_version(version);
   statuses_.set_rule_version(version);
   conditional_matcher_.set_rule_version(version);
   crosses_.set_rule_version(version);

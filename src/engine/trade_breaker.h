@@ -20,6 +20,8 @@ class TradeBreaker {
         feed_{feed},
         channels_{channels} {}
 
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
+
   /// The table has both accounts of `order`. The sequencer orders each break once.
   void break_trade(const BreakOrder& order, WallTime time);
 
@@ -41,6 +43,7 @@ class TradeBreaker {
   ResponseWriter& responses_;
   FeedWriter& feed_;
   ChannelTable& channels_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
   std::map<AccountIndex, BreakCount> break_counts_;
 };
 

@@ -218,7 +218,7 @@ def test_library_gets_each_break_once_through_an_absence_and_a_kill(cluster, des
         expect_break(matches[1], True)
         desk.apply_action("account kill 1")
         break_trade(desk, matches[2])
-        expect_break(matches[2], True)
+        expect_break(matches[2], False)
         client.wait_until_ready(TIMEOUT_SECONDS)
         client.query_balance()
         assert client.wait_for_event(AccountQueryResponse, TIMEOUT_SECONDS).filled == 0
@@ -311,6 +311,21 @@ def test_no_execution_follows_a_break_that_the_session_omits(cluster, desk):
     seller.execute_order(2, side="S")
     cluster.gateways[0].set_fault_rules()
     assert [packet.packet_type for packet in iter(buyer.receive_packet, None)] == [soup.DEBUG]
+
+
+@pytest.mark.parametrize("logs_in_while_killed", [False, True])
+def test_killed_account_gets_its_break_and_keeps_its_session(cluster, desk, logs_in_while_killed):
+    buyer = open_session(cluster)
+    match_number = make_trade(buyer, open_session(cluster, 2, 1), 1)
+    desk.apply_action("account kill 1")
+    if logs_in_while_killed:
+        buyer = open_session(cluster, gateway_index=1)
+    buyer.wait_for_exposure(filled=PRICE)
+    break_trade(desk, match_number)
+    buyer.expect_report(BrokenTrade, match_number=match_number)
+    buyer.wait_for_exposure(filled=0)
+    desk.apply_action("account reinstate 1")
+    buyer.spend_remaining_balance(FULL_QUANTITY)
 
 
 def test_break_frees_the_retained_credit_of_a_gross_account(cluster, desk):

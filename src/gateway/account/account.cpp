@@ -432,6 +432,9 @@ void Account::on_broken_execution(EngineId engine_id, const BrokenExecution& exe
     return get_client().send_report({.type = ReportType::kAborted});  // As in on_open_order.
   }
   ownership_.count_break(engine_id);
+  if (execution.epoch > get_epoch()) {
+    ownership_.get_kill_fence().on_break();
+  }
   get_client().send_report({.type = ReportType::kBroken,
                             .side = execution.side,
                             .code = static_cast<std::uint16_t>(execution.liquidity),
@@ -443,7 +446,7 @@ void Account::on_broken_execution(EngineId engine_id, const BrokenExecution& exe
                             .reference = to_underlying(execution.match_number)});
 }
 
-// A killed account has no owner to which its breaks could go. A new session restates them.
+// Under kRelease040, no gateway gets a killed account's breaks. A new session restates them.
 void Account::check_break_count(EngineId engine_id, const FenceReply& reply) const {
   if (get_client().sink != nullptr &&
       reply.break_count != get_first_fence_replies()[to_underlying(engine_id)].break_count) {
@@ -569,7 +572,7 @@ void Account::on_killed_ledger_loaded(const AccountLedger& ledger, MonotonicTime
 // Nothing is reserved then. The exposure says so too, because a repeated kill restarts the fence.
 void Account::adopt_final_ledger() {
   if (ownership_.get_kill_fence().has_later_break()) {
-    return get_client().send_report({.type = ReportType::kAborted});  // See check_break_count.
+    return ownership_.get_kill_fence().on_break();
   }
   const AccountLedger* const ledger = ownership_.get_kill_fence().find_final_ledger();
   if (ledger != nullptr && ledger->last_sequence >= get_ledger().last_sequence) {

@@ -17,10 +17,11 @@ class KillFence {
   /// if it has done so before. Otherwise the caller adds the replies of the omitted engines.
   [[nodiscard]] bool send_requests(const AccountContext& context, AccountId account_id, Epoch epoch,
                                    const GrantScope& scope) {
-    if (epoch == epoch_) {
+    if (epoch == epoch_ && !is_repeat_due_) {
       return false;
     }
-    *this = {};
+    clear_replies();
+    is_repeat_due_ = false;
     epoch_ = epoch;
     unanswered_engines_ = context.get_all_engines();
     for (std::size_t index = 0; index < context.engines.size(); ++index) {
@@ -32,6 +33,13 @@ class KillFence {
     }
     return true;
   }
+
+  /// A break has followed the kill, so the next send_requests repeats the fences.
+  void on_break() {
+    clear_replies();
+    is_repeat_due_ = has_break_ = true;
+  }
+  [[nodiscard]] bool has_break() const { return has_break_; }
 
   /// Returns false if `reply` is for another epoch, or a duplicate.
   [[nodiscard]] bool add_reply(EngineId engine_id, const FenceReply& reply) {
@@ -49,15 +57,17 @@ class KillFence {
   /// Returns whether every engine has replied, and `ledger` has all of the account's trades. No
   /// order is open then, so the trades have consumed exactly what is reserved.
   [[nodiscard]] bool is_ledger_final(const AccountLedger& ledger) const {
-    return epoch_ != Epoch{} && ledger.epoch == epoch_ && unanswered_engines_.none() &&
-           ledger.consumed == totals_.net_reserved && ledger.break_count == totals_.break_count;
+    return has_all_replies() && ledger.epoch == epoch_ && ledger.consumed == totals_.net_reserved &&
+           ledger.break_count == totals_.break_count;
   }
-  /// Returns whether the snapshot has a break that follows the replies. No gateway gets that one.
+  /// Returns whether the snapshot has a break that follows the replies.
   [[nodiscard]] bool has_later_break() const {
-    return ledger_ && ledger_->epoch == epoch_ && unanswered_engines_.none() &&
+    return ledger_ && ledger_->epoch == epoch_ && has_all_replies() &&
            static_cast<std::int16_t>(ledger_->break_count - totals_.break_count) > 0;
   }
 
+  /// Returns 0 before send_requests.
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   /// Has only the sums of the replies' counters.
   [[nodiscard]] const FenceReply& get_totals() const { return totals_; }
 
@@ -75,7 +85,19 @@ class KillFence {
   }
 
  private:
+  [[nodiscard]] bool has_all_replies() const {
+    return epoch_ != Epoch{} && unanswered_engines_.none() && !is_repeat_due_;
+  }
+  void clear_replies() {
+    unanswered_engines_.reset();
+    totals_ = {};
+    ledger_.reset();
+    load_time_ = {};
+  }
+
   Epoch epoch_{};
+  bool is_repeat_due_ = false;
+  bool has_break_ = false;
   EngineSet unanswered_engines_;
   FenceReply totals_;
   std::unique_ptr<AccountLedger> ledger_;
