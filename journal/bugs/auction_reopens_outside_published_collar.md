@@ -8,7 +8,7 @@ Symptom: `J` had 98 to 102, and the auction was at 107.
 
 Cause: `J` had the volatility band that was exceeded, which the auction ignores.
 
-Fix: `J` has the price band. A later `set-bands` during the call publishes no new `J`.
+Fix: `J` has the price band. After a tester widened it during the call, each change publishes another `J`.
 
 Test: `AuctionTest.FeedHasThePricesAtWhichAVolatilityCallPairsAndCanReopen`.
 

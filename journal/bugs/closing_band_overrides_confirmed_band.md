@@ -9,8 +9,8 @@ Symptom: `set-bands 99 101` exited with 0 during a closing auction, and the next
 Cause: The band change completed the auction first, so the auction's status reached the sequencer after the desk's event. The
 sequencer then set the closing band unconditionally.
 
-Fix: The sequencer keeps the sequence of each instrument's newest band, and sets no closing band while the engine has yet to confirm that one.
-That also covers an auction that ends by itself while the command is on its way.
+Fix: The sequencer sets no closing band if the desk's newest one was unconfirmed at the auction's start, or followed that. The first fix required
+that it differ and be unconfirmed at the auction's end, and a tester showed that a repeat of the present band was then still replaced.
 
 Test: `ClosingBandTest`.
 

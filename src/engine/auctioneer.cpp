@@ -72,17 +72,31 @@ void Auctioneer::start_volatility_call(InstrumentId instrument_id, PriceRange ba
   status.cross = CrossType::kReopening;
   status.is_volatility_call = true;
   begin_call(status, statuses_.get_rules(instrument_id).volatility_call_ms * 1ms);
-  // ITCH's collar has the prices at which the instrument can reopen.
-  if (const InstrumentRules& rules = market_.get_rules(instrument_id);
+  write_collar(instrument_id, anchor_price,
+               rule_version_ < RuleVersion::kRelease041 ? band : get_valid_prices(instrument_id));
+  volatility_call_count_.add();
+}
+
+void Auctioneer::on_band_changed(InstrumentId instrument_id) {
+  if (statuses_.get_status(instrument_id).is_volatility_call &&
       rule_version_ >= RuleVersion::kRelease041) {
-    band = rules.get_band().round_inward(rules.tick_size);
+    write_collar(instrument_id, statuses_.get_reference_price(instrument_id),
+                 get_valid_prices(instrument_id));
   }
+}
+
+PriceRange Auctioneer::get_valid_prices(InstrumentId instrument_id) const {
+  const InstrumentRules& rules = market_.get_rules(instrument_id);
+  return rules.get_band().round_inward(rules.tick_size);
+}
+
+void Auctioneer::write_collar(InstrumentId instrument_id, Price reference_price,
+                              PriceRange prices) {
   feed_.write_message(instrument_id,
                       itch::AuctionCollar{.symbol = feed_.get_symbol(instrument_id),
-                                          .reference_price = to_underlying(anchor_price),
-                                          .upper_price = to_underlying(band.upper),
-                                          .lower_price = to_underlying(band.lower)});
-  volatility_call_count_.add();
+                                          .reference_price = to_underlying(reference_price),
+                                          .upper_price = to_underlying(prices.upper),
+                                          .lower_price = to_underlying(prices.lower)});
 }
 
 void Auctioneer::begin_call(InstrumentStatus status, Duration duration) {

@@ -38,6 +38,7 @@ class Auctioneer {
   void start_call(InstrumentId instrument_id, CrossType cross, Duration duration);
   /// `band` is the volatility band that a match would have left.
   void start_volatility_call(InstrumentId instrument_id, PriceRange band);
+  void on_band_changed(InstrumentId instrument_id);
   /// Does nothing unless the instrument is in a call, on an open day and without a halt.
   void end_call(InstrumentId instrument_id);
   /// Applies a change of a halt or of the trading day. A halt suspends a call, whose duration then
@@ -75,6 +76,9 @@ class Auctioneer {
     std::uint32_t padding = 0;
   };
 
+  [[nodiscard]] PriceRange get_valid_prices(InstrumentId instrument_id) const;
+  /// In ITCH, `prices` are those at which the instrument can reopen.
+  void write_collar(InstrumentId instrument_id, Price reference_price, PriceRange prices);
   void begin_call(InstrumentStatus status, Duration duration);
   [[nodiscard]] bool is_running(InstrumentId instrument_id) const;
   [[nodiscard]] bool is_crossing(InstrumentId instrument_id) const {

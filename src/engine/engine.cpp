@@ -911,6 +911,7 @@ void Engine::change_instrument(const Instrument& instrument) {
     start_feed_session();
   }
   if (is_band_changed) {
+    auctioneer_.on_band_changed(instrument.id);
     canceler_.cancel_outside_band(instrument, CancelReason::kPriceBand);
   }
 }

@@ -227,39 +227,42 @@ void AdminActions::send_market_controls(EngineMask engines) {
   }
 }
 
-// The instrument's event is the next one.
-void AdminActions::record_band_change(const Instrument& instrument) {
-  const Instrument* const previous = state_.get_reference_data().find_instrument(instrument.id);
-  if (previous != nullptr && state_.get_rule_version() >= RuleVersion::kRelease041 &&
-      (previous->lower_band != instrument.lower_band ||
-       previous->upper_band != instrument.upper_band)) {
-    band_sequences_.sequences[instrument.id] = state_.get_last_sequence() + 1;
+void AdminActions::record_band(InstrumentId instrument_id) {
+  if (state_.get_rule_version() >= RuleVersion::kRelease041) {
+    band_sequences_.sequences[instrument_id] = state_.get_last_sequence() + 1;
   }
 }
 
-bool AdminActions::has_unconfirmed_band(const Instrument& instrument) const {
-  const auto entry = band_sequences_.sequences.find(instrument.id);
-  return entry != band_sequences_.sequences.end() &&
-         !commands_.is_confirmed(entry->second, make_engine_mask(instrument.engine_id));
+void AdminActions::record_band_change(const Instrument& instrument) {
+  const Instrument* const previous = state_.get_reference_data().find_instrument(instrument.id);
+  if (previous != nullptr && (previous->lower_band != instrument.lower_band ||
+                              previous->upper_band != instrument.upper_band)) {
+    record_band(instrument.id);
+  }
 }
 
 // The band changes at once, because nothing trades until the next day, and so that an operator can
-// override it before then. An unconfirmed band follows the auction, so it is such an override.
+// override it before then. A band that is unconfirmed at the auction's start is such an override.
 void AdminActions::on_status_report(const InstrumentStatus& status) {
   const ReferenceData& data = state_.get_reference_data();
+  std::map<InstrumentId, Sequence>& bands = band_sequences_.sequences;
+  if (const auto band = bands.find(status.instrument_id);
+      band != bands.end() && status.phase == TradingPhase::kCrossing &&
+      commands_.is_confirmed(
+          band->second, make_engine_mask(data.find_instrument(status.instrument_id)->engine_id))) {
+    bands.erase(band);
+  }
   const bool is_close = status.phase == TradingPhase::kClosed &&
                         status.auction_count !=
                             data.get_trading_data().get_status(status.instrument_id).auction_count;
   state_.publish_event(make_event(kInstrumentStatus, kNoAccount, status));
   const std::uint16_t basis_points =
       data.get_trading_data().get_rule_table().get_rules(status.instrument_id).closing_band_bps;
-  if (!is_close || basis_points == 0 || status.closing_price == Price{}) {
+  if (!is_close || basis_points == 0 || status.closing_price == Price{} ||
+      bands.contains(status.instrument_id)) {
     return;
   }
   Instrument instrument = *data.find_instrument(status.instrument_id);
-  if (has_unconfirmed_band(instrument)) {
-    return;
-  }
   const PriceRange band =
       PriceRange::around(status.closing_price, basis_points).round_inward(instrument.tick_size);
   instrument.lower_band = band.lower;

@@ -30,6 +30,8 @@ class AdminActions {
   /// `is_login_change`, the engines get the credential's event; see CredentialRequest.
   void commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account = false,
                     bool is_login_change = false);
+  /// The next event sets the instrument's band, even if to its present value.
+  void record_band(InstrumentId instrument_id);
   /// As commit_event, for a step of an import.
   void commit_import_step(CompletedRequest& request, const ImportStep& step, bool is_new_account);
   /// `event` is the validated event of a request with a Removal.
@@ -82,7 +84,6 @@ class AdminActions {
   void hand_over_instrument(const Instrument& instrument);
   void send_market_controls(EngineMask engines);
   void record_band_change(const Instrument& instrument);
-  [[nodiscard]] bool has_unconfirmed_band(const Instrument& instrument) const;
   void on_kill_published(const StreamEvent& event);
   void commit_engine_set(CompletedRequest& request, StreamEvent event, const MarketState& market);
   void commit_firm_change(CompletedRequest& request, StreamEvent event);

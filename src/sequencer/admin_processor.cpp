@@ -276,6 +276,10 @@ void AdminProcessor::apply_part(std::size_t index) {
     actions_.commit_removal(active_->outcome, *event);
     return complete_active_request(kOk);
   }
+  if (event->type == EventType::kInstrumentChanged &&
+      request.instrument_change == InstrumentChange::kSetBands) {
+    actions_.record_band(event->get_body<Instrument>().id);
+  }
   actions_.commit_event(active_->outcome, *event, is_new_account(event->account_id),
                         !request.is_new_login && request.request_hour != CyclicHour{});
   if (is_creation(request)) {

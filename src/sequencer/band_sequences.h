@@ -7,7 +7,7 @@
 
 namespace kestrel {
 
-/// The sequence of each instrument's newest change of its band.
+/// The sequence of each instrument's newest band, unless that preceded the start of an auction.
 struct BandSequences {
   [[nodiscard]] bool is_empty() const { return sequences.empty(); }
   void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, sequences); }

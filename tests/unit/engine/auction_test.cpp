@@ -289,6 +289,11 @@ TEST_F(AuctionTest, FeedHasThePricesAtWhichAVolatilityCallPairsAndCanReopen) {
   const auto imbalance = list_feed_messages<itch::Imbalance>().at(0);
   EXPECT_EQ(+imbalance.paired_quantity, 1);
   EXPECT_EQ(+imbalance.reference_price, 107);
+
+  Instrument instrument = kInstrument;
+  instrument.upper_band = Price{120};
+  apply_event(EventType::kInstrumentChanged, instrument);
+  EXPECT_EQ(+list_feed_messages<itch::AuctionCollar>().back().upper_price, 120);
 }
 
 TEST_F(AuctionTest, PreventedMatchOutsideTheVolatilityBandStartsNoCall) {

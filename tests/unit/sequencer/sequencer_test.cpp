@@ -127,14 +127,19 @@ class SequencerTest : public testing::Test {
 
 class ClosingBandTest : public SequencerTest {
  protected:
-  ClosingBandTest() {
-    send_message(kAdmin,
-                 AdminRequest{.instrument_change = InstrumentChange::kSetBands,
-                              .request_id = RequestId{1},
-                              .event = make_event(EventType::kInstrumentChanged, kNoAccount,
-                                                  Instrument{.symbol = get_instrument().symbol,
-                                                             .lower_band = Price{99},
-                                                             .upper_band = Price{101}})});
+  ClosingBandTest() { set_band(1); }
+
+  void set_band(std::uint64_t request_id) {
+    const Instrument instrument{
+        .symbol = get_instrument().symbol, .lower_band = Price{99}, .upper_band = Price{101}};
+    send_message(kAdmin, AdminRequest{.instrument_change = InstrumentChange::kSetBands,
+                                      .request_id = RequestId{request_id},
+                                      .event = make_event(EventType::kInstrumentChanged, kNoAccount,
+                                                          instrument)});
+  }
+
+  void report_auction_start() {
+    send_message(kEngine, StatusReport{.status = {.phase = TradingPhase::kCrossing}});
   }
 
   void report_closing_auction() {
@@ -150,11 +155,22 @@ class ClosingBandTest : public SequencerTest {
 
 TEST_F(ClosingBandTest, ReplacesABandThatPrecededTheAuction) {
   confirm_all_commands();
+  report_auction_start();
   report_closing_auction();
   EXPECT_EQ(get_instrument().upper_band, Price{110});
 }
 
+TEST_F(ClosingBandTest, YieldsToABandThatIsRepeatedDuringTheAuction) {
+  confirm_all_commands();
+  report_auction_start();
+  set_band(2);
+  confirm_all_commands();
+  report_closing_auction();
+  EXPECT_EQ(get_instrument().upper_band, Price{101});
+}
+
 TEST_F(ClosingBandTest, YieldsToABandThatTheEngineAppliesAfterTheAuction) {
+  report_auction_start();
   report_closing_auction();
   confirm_all_commands();
   EXPECT_EQ(get_instrument().upper_band, Price{101});
