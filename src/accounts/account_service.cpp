@@ -66,6 +66,11 @@ void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
 void AccountService::on_poll(ClockReading now) {
   receiver_.on_poll(now.monotonic);
   update_state(now.monotonic);
+  if (should_repeat_load_ && receiver_.get_fetcher().is_gap_unfillable() &&
+      now.monotonic >= load_retry_time_) {
+    load_retry_time_ = now.monotonic + kCheckpointRetryInterval;
+    load_checkpoint();
+  }
   run_transfer(now.monotonic);
   if (ready_sequence_) {
     positions_.request_list(now.monotonic);
@@ -96,9 +101,11 @@ MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
 
 void AccountService::on_stop() { save_checkpoint(); }
 
-/// The ledgers can be recomputed, so an unusable checkpoint only costs time.
+/// An unusable checkpoint only costs time, unless the journal is trimmed and no peer has the
+/// ledgers.
 void AccountService::load_checkpoint() {
   auto checkpoint = checkpoints_.load_newest();
+  should_repeat_load_ = !checkpoint || !*checkpoint || checkpoints_.get_read_error();
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
     return;
@@ -108,8 +115,9 @@ void AccountService::load_checkpoint() {
       enclosing && (!*checkpoint || enclosing->index > (*checkpoint)->index)) {
     *checkpoint = std::move(enclosing);
   }
-  if (!*checkpoint || Sequence{(*checkpoint)->index} <= saved_sequence_) {
-    return;  // There is none of this generation.
+  if (!*checkpoint ||
+      Sequence{(*checkpoint)->index} <= std::max(saved_sequence_, get_applied_sequence())) {
+    return;  // None of this generation is ahead.
   }
   saved_sequence_ = Sequence{(*checkpoint)->index};
   const StoredLedgers stored = decode_ledgers(**checkpoint, table_.get_filter());
@@ -246,8 +254,10 @@ bool AccountService::send_page(NodeId destination, Bytes payload, MonotonicTime 
 /// A split can leave a shard only new services. Without a checkpoint, the copy has sequence 0,
 /// which no transfer accepts.
 const LedgerCopy& AccountService::load_other_shard(std::uint32_t shard, MonotonicTime now) {
-  other_shards_expiry_time_ = now + kOtherShardCacheTime;
   const auto [entry, is_new] = other_shards_.try_emplace(shard);
+  if (is_new || entry->second.first_sequence != Sequence{}) {  // A failed load must expire.
+    other_shards_expiry_time_ = now + kOtherShardCacheTime;
+  }
   const AccountFilter accounts{table_.get_filter().modulus, shard};
   if (const auto checkpoint = is_new ? load_enclosing_checkpoint(disk_, accounts) : std::nullopt) {
     entry->second = decode_ledgers(*checkpoint, accounts).copy;

@@ -68,6 +68,8 @@ class AccountService final : public Node {
   Sequence consistent_sequence_{};          // Below this, some transferred ledgers are ahead.
   Sequence saved_sequence_;
   bool has_unsaved_transfer_ = false;  // The journal may not reach back to the last checkpoint.
+  bool should_repeat_load_ = false;    // A checkpoint may have been unreadable.
+  MonotonicTime load_retry_time_;
   bool has_disk_error_ = false;
   MonotonicTime retry_time_;  // Of a failed checkpoint.
   std::vector<AccountId> request_account_ids_;

@@ -49,6 +49,18 @@ TEST_F(AccountServiceTest, FallsBackFromCorruptCheckpointWithoutItsPeer) {
   restart_service(0);
 }
 
+TEST_F(AccountServiceTest, ReadsItsCheckpointAgainAfterAnErrorWithoutItsPeer) {
+  services_[1].reset();
+  commit_random_trades(5000);  // The replicas' memory then lacks the first events.
+  get_disk().set_read_failure(true);
+  start_service(0);
+  run_for(2s);
+  EXPECT_FALSE(services_[0]->is_ready());
+  get_disk().set_read_failure(false);
+  ASSERT_TRUE(run_until([&] { return services_[0]->is_ready(); }, 3s));
+  EXPECT_EQ(services_[0]->get_applied_sequence(), get_last_sequence());
+}
+
 TEST_F(AccountServiceTest, CopiesFromPeerWhenJournalNoLongerReachesOldDisk) {
   const MemoryDisk::Image old_image = get_disk().copy_image();
   commit_batches();
