@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 
 #include "core/ids.h"
 #include "core/time.h"
@@ -19,16 +20,18 @@ class JournalBacklog {
   void observe_sequences(Sequence synced, Sequence last, std::uint64_t min_count,
                          std::uint64_t max_count, MonotonicTime now) {
     const std::uint64_t count = last - std::min(last, synced);
-    if (synced >= sample_sequence_) {
-      sample_sequence_ = last;
-      sample_time_ = now;
+    if (!is_limited_ && (samples_.empty() || samples_.back().last < last)) {
+      samples_.push_back({now, last});
+    }
+    while (!samples_.empty() && samples_.front().last <= synced) {
+      samples_.pop_front();
     }
     if (count < min_count / 2) {
       is_limited_ = false;
     }
     if (!is_limited_) {
-      is_limited_ =
-          count >= max_count || (count >= min_count && now - sample_time_ >= kMaxGrowthTime);
+      const bool is_overdue = !samples_.empty() && now - samples_.front().time >= kMaxGrowthTime;
+      is_limited_ = count >= max_count || (count >= min_count && is_overdue);
       limit_ = is_limited_ ? std::min(count, max_count) : max_count;
     }
   }
@@ -36,8 +39,12 @@ class JournalBacklog {
   [[nodiscard]] std::uint64_t get_limit() const { return limit_; }
 
  private:
-  Sequence sample_sequence_{};  // The last sequence at `sample_time_`. It is not synced yet.
-  MonotonicTime sample_time_;
+  struct Sample {
+    MonotonicTime time;
+    Sequence last{};
+  };
+
+  std::deque<Sample> samples_;  // Those that are not synced yet.
   std::uint64_t limit_ = UINT64_MAX;
   bool is_limited_ = false;  // From the end of the growth until the disk has nearly caught up.
 };

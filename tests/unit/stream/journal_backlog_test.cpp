@@ -38,7 +38,7 @@ TEST_F(JournalBacklogTest, StallOfTenSecondsRefusesNothing) {
 TEST_F(JournalBacklogTest, SlowDiskSetsTheRateUntilItRecovers) {
   run_for(60s, kOfferedCount / 2);
   const std::uint64_t count = last_ - synced_;
-  EXPECT_LT(count, 300 * kOfferedCount) << "twice the growth time";
+  EXPECT_LT(count, 155 * kOfferedCount) << "the load of 15 s";
   EXPECT_EQ(run_for(600s, kOfferedCount / 2), 3000);
   EXPECT_EQ(last_ - synced_, count);
   run_for(30s, 2 * kOfferedCount);
