@@ -9,6 +9,8 @@ constexpr std::size_t kBatchSize = 8 << 10;
 /// For a replica whose sink publishes, is full, or answers the queries of prices.
 constexpr Duration kShortBatchInterval = 200us;
 constexpr Duration kLongBatchInterval = 5ms;
+/// A backup that has lagged or heard only late messages for so long is not current.
+constexpr Duration kMaxContactAge = 1s;
 constexpr Duration kSyncTimeout = 3s;
 
 }  // namespace
@@ -38,9 +40,13 @@ void FeedOutput::write_records(ClockReading now) {
   if (!replica_.is_open()) {
     return;
   }
-  const bool is_standby = !replica_.is_responder() && replica_.has_recent_leader_contact(now);
+  const bool has_contact = replica_.has_recent_leader_contact(now);
+  const bool is_standby = !replica_.is_responder() && has_contact;
+  if (has_contact || replica_.is_leader()) {
+    current_end_time_ = now_ + kMaxContactAge;
+  }
   publish_records(is_standby);
-  const FeedRole role{.is_serving = replica_.is_serving(),
+  const FeedRole role{.is_serving = replica_.is_serving() && now_ < current_end_time_,
                       .is_responder = replica_.is_responder(),
                       .should_sink_publish = do_all_publish_
                                                  ? replica_.is_serving() && !is_standby

@@ -52,6 +52,7 @@ class FeedOutput {
   MoldPublisher publisher_;
   FeedRole role_;  // As the sink knows it.
   MonotonicTime now_;
+  MonotonicTime current_end_time_;  // Until then, its feed counts as current.
   // The records are written at this size or time, and without any at `idle_time_`.
   std::size_t full_batch_size_ = 1;
   MonotonicTime batch_time_;

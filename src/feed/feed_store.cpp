@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxCachedChunkCount = 8;
 constexpr int kPrefetchDistance = 8;
+constexpr Duration kRepublishMargin = 50ms;
 
 }  // namespace
 
@@ -15,6 +16,7 @@ FeedStore::FeedStore(const NodeContext& context, Disk& disk, std::uint64_t max_a
       genesis_id_{context.genesis.id},
       engine_id_{static_cast<EngineId>(context.node_id.index)},
       archive_{disk, genesis_id_, max_archive_size, context.metrics},
+      republish_time_{2 * context.config.replication.heartbeat_interval + kRepublishMargin},
       message_count_{context.metrics.add_counter("feed_messages_total", "Feed messages stored")},
       missing_count_{context.metrics.add_gauge(
           "feed_incomplete_messages", "Messages of this session up to the archive's last hole")},
@@ -35,12 +37,32 @@ void FeedStore::add_records(Bytes records) {
 }
 
 void FeedStore::relay_records(Bytes records, MoldPublisher& publisher, bool should_publish) {
+  if (!std::exchange(is_publishing_, should_publish) && should_publish) [[unlikely]] {
+    republish_recent_messages(publisher);
+  }
   add_records(records);
   if (should_publish) {
     publisher.add_records(records);
   } else {
     publisher.skip_records(has_book() ? next_ : FeedPosition{});
   }
+}
+
+void FeedStore::republish_recent_messages(MoldPublisher& publisher) {
+  if (!has_book() || recent_positions_.empty()) {
+    return;
+  }
+  FeedPosition position = std::max(recent_positions_.front().second, {next_.day_number});
+  for (const Chunk* chunk = nullptr; position < next_; position = chunk->get_end()) {
+    if ((chunk = find_cached_chunk(position)) == nullptr) {
+      break;
+    }
+    std::size_t count = 0;
+    publisher.skip_records(position);
+    publisher.add_records(
+        chunk->select_blocks(position.message_number, chunk->get_count(), UINT32_MAX, count));
+  }
+  publisher.skip_records(next_);
 }
 
 std::size_t FeedStore::apply_messages(Bytes& records, std::size_t max_count) {
@@ -135,6 +157,12 @@ void FeedStore::request_sync() {
 }
 
 void FeedStore::poll(MonotonicTime now) {
+  if (recent_positions_.empty() || recent_positions_.back().second != next_) {
+    recent_positions_.emplace_back(now, next_);
+  }
+  while (recent_positions_.size() > 1 && now - recent_positions_[1].first >= republish_time_) {
+    recent_positions_.pop_front();
+  }
   archive_.poll(now);
   if (archive_.get_synced_count() >= awaited_sync_count_) {
     synced_ = syncing_;

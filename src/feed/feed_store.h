@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "client/market_book.h"
@@ -17,7 +18,8 @@ class FeedStore {
 
   /// `records` holds whole blocks. The first of all starts an image.
   void add_records(Bytes records);
-  /// Likewise, and passes them to `publisher` if `should_publish`.
+  /// Likewise, and passes them to `publisher` if `should_publish`. When that becomes true, it first
+  /// repeats the messages that a standby which has stopped may not have sent.
   void relay_records(Bytes records, MoldPublisher& publisher, bool should_publish);
   void poll(MonotonicTime now);
 
@@ -50,6 +52,7 @@ class FeedStore {
  private:
   void on_marker(const FeedMarker& marker);
   void request_sync();
+  void republish_recent_messages(MoldPublisher& publisher);
   /// Removes the messages before the first marker from `records`, and returns their number.
   [[nodiscard]] std::size_t apply_messages(Bytes& records, std::size_t max_count);
   void add_blocks(Bytes blocks, std::size_t count);
@@ -75,6 +78,10 @@ class FeedStore {
   Chunk open_chunk_;                // Ends at `next_`.
   std::list<Chunk> cached_chunks_;  // The most recently used first.
   FeedPosition previous_end_;       // Of an earlier session, once find_hole has read it.
+  Duration republish_time_;  // Exceeds the time in which a leader notices that its standby lags.
+  /// Values of `next_`. The first is the one that it had `republish_time_` ago.
+  std::deque<std::pair<MonotonicTime, FeedPosition>> recent_positions_;
+  bool is_publishing_ = false;
   FeedPosition synced_;
   FeedPosition syncing_;
   std::uint64_t awaited_sync_count_ = 0;

@@ -20,7 +20,11 @@ class PacketSender {
   [[nodiscard]] const std::string& get_interface_address() const { return interface_address_; }
 
  private:
-  FileDescriptor socket_;
+  [[nodiscard]] Result<> select_interface(const FileDescriptor& socket) const;
+
+  /// One for each destination, because packets that await an ARP reply fill their socket's buffer.
+  std::vector<FileDescriptor> sockets_;
+  SocketAddress source_;
   std::string interface_address_;
   std::vector<SocketAddress> destinations_;
   std::size_t max_packet_size_ = 0;

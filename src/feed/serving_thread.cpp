@@ -150,7 +150,9 @@ void ServingThread::run_thread(const std::stop_token& stop_token) {
 }
 
 bool ServingThread::take_records() {
-  role_ = queued_role_;
+  if (const FeedRole role = queued_role_; std::exchange(role_, role) != role) {
+    store_->poll(std::chrono::steady_clock::now());  // It determines which messages are recent.
+  }
   const auto relay_records = [this](Bytes records) {
     store_->relay_records(records, *publisher_, role_.should_sink_publish);
   };

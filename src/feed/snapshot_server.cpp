@@ -6,6 +6,9 @@ namespace kestrel::feed {
 namespace {
 
 constexpr std::size_t kMaxSnapshotCount = 4;
+/// The libraries discard a snapshot that is further behind, and another replica can do better.
+constexpr std::uint64_t kMaxSnapshotLag = 100'000;
+constexpr Duration kResetCheckInterval = 100ms;
 constexpr Duration kBuildIntervalPerEntry = 1us;  // About ten times what building takes.
 
 }  // namespace
@@ -53,9 +56,13 @@ void SnapshotServer::on_data(ConnectionId connection_id, Bytes bytes, ClockReadi
 }
 
 void SnapshotServer::poll(bool is_current, MonotonicTime now) {
+  const bool should_check_resets = now >= reset_check_time_;
+  reset_check_time_ = should_check_resets ? now + kResetCheckInterval : reset_check_time_;
   for (auto next = clients_.begin(); next != clients_.end();) {
     const auto& [connection_id, client] = *next++;
-    if (now >= client.deadline) {
+    // A connection whose reading is paused reports no reset, but loses its peer's address.
+    if (now >= client.deadline ||
+        (should_check_resets && transport_.get_peer_address(connection_id) != client.address)) {
       close_connection(connection_id);
     } else if (client.requested_session && !client.snapshot) {
       answer_login(connection_id, is_current, now);
@@ -73,9 +80,14 @@ void SnapshotServer::answer_login(ConnectionId connection_id, bool is_current, M
     return reject_login(connection_id, soup::LoginRejectReason::kSessionUnavailable);
   }
   client.snapshot = get_snapshot(now);
-  if (client.snapshot) {
-    write_snapshot(connection_id);
+  if (!client.snapshot) {
+    return;
   }
+  if (store_.get_next_position().message_number - client.snapshot->position.message_number >
+      kMaxSnapshotLag) {
+    return reject_login(connection_id, soup::LoginRejectReason::kSessionUnavailable);
+  }
+  write_snapshot(connection_id);
 }
 
 std::shared_ptr<const SnapshotServer::Snapshot> SnapshotServer::get_snapshot(MonotonicTime now) {

@@ -63,6 +63,7 @@ class SnapshotServer final : public ConnectionHandler {
   std::map<ConnectionId, Client> clients_;
   std::vector<std::weak_ptr<const Snapshot>> snapshots_;  // The newest last.
   MonotonicTime next_build_time_;
+  MonotonicTime reset_check_time_;
   Metric& snapshot_count_;
 };
 

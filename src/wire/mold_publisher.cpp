@@ -53,9 +53,12 @@ void MoldPublisher::skip_records(FeedPosition next) {
 
 void MoldPublisher::flush(MonotonicTime now) {
   send_messages();
+  if (now >= end_time_ && can_send()) [[unlikely]] {
+    repeat_end_of_session(now);
+  }
   if (std::exchange(has_sent_messages_, false)) {
     heartbeat_interval_ = kMinHeartbeatInterval;
-  } else if (now >= get_deadline()) {
+  } else if (can_send() && now >= heartbeat_time_) {
     send_header(0);
     heartbeat_interval_ = std::min(2 * heartbeat_interval_, kMaxHeartbeatInterval);
   } else {
@@ -65,7 +68,16 @@ void MoldPublisher::flush(MonotonicTime now) {
 }
 
 MonotonicTime MoldPublisher::get_deadline() const {
-  return can_send() ? heartbeat_time_ : MonotonicTime::max();
+  return can_send() ? std::min(heartbeat_time_, end_time_) : MonotonicTime::max();
+}
+
+/// The first call follows the original packet, and only starts the timer.
+void MoldPublisher::repeat_end_of_session(MonotonicTime now) {
+  if (end_interval_ > Duration{}) {
+    send_packet_(to_bytes(end_of_session_));
+  }
+  end_interval_ = std::max(2 * end_interval_, kMinHeartbeatInterval);
+  end_time_ = end_interval_ <= kMaxHeartbeatInterval ? now + end_interval_ : MonotonicTime::max();
 }
 
 void MoldPublisher::on_marker(const FeedMarker& marker) {
@@ -74,7 +86,10 @@ void MoldPublisher::on_marker(const FeedMarker& marker) {
   }
   send_messages();
   if (marker.kind == FeedMarker::Kind::kSessionStart && can_send()) {
-    send_header(MoldHeader::kEndOfSession);
+    end_of_session_ = {get_session(), next_.message_number, MoldHeader::kEndOfSession};
+    send_packet_(to_bytes(end_of_session_));
+    end_interval_ = {};
+    end_time_ = {};
   }
   is_in_image_ = marker.kind == FeedMarker::Kind::kImageStart;
   next_ = marker.position;

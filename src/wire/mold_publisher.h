@@ -20,13 +20,14 @@ class MoldPublisher {
   /// It sends nothing more until add_records, whose messages start at `next`. A day number of 0
   /// makes it wait for a marker.
   void skip_records(FeedPosition next);
-  /// Sends the last packet, or a heartbeat if one is due.
+  /// Sends the last packet, or a heartbeat if one is due. Repeats an End of Session for over 1 s.
   void flush(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_deadline() const;
 
  private:
   void on_marker(const FeedMarker& marker);
   void send_messages();
+  void repeat_end_of_session(MonotonicTime now);
   void send_header(std::uint16_t count);
   [[nodiscard]] FeedSession get_session();
   [[nodiscard]] bool can_send() const { return is_live_ && !is_in_image_ && next_.day_number != 0; }
@@ -45,6 +46,9 @@ class MoldPublisher {
   bool has_sent_messages_ = false;  // Since the last flush.
   Duration heartbeat_interval_{};
   MonotonicTime heartbeat_time_;
+  MoldHeader end_of_session_;  // Of the previous session.
+  Duration end_interval_{};    // Doubles with each repetition of it.
+  MonotonicTime end_time_ = MonotonicTime::max();
 };
 
 }  // namespace kestrel

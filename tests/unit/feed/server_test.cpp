@@ -46,6 +46,31 @@ TEST_F(PublisherTest, SendsOnlyWhileLiveAndNumbersEveryMessage) {
   EXPECT_THAT(flush_at(2s), ElementsAre("0020000903 50 65535", "0020001003 1 1"));
 }
 
+TEST_F(PublisherTest, RepeatsTheEndOfASessionForASecondAlsoUnderLoad) {
+  publisher_.skip_records({9, 50});
+  publisher_.add_records(make_marker(FeedMarker::Kind::kSessionStart, {10}));
+  std::vector<std::uint64_t> end_numbers;
+  for (std::uint64_t number = 1; number < 1000; ++number) {
+    publisher_.add_records(make_blocks(number, number + 1));
+    if (std::ranges::count(flush_at(1s + number * 5ms), "0020000903 50 65535") > 0) {
+      end_numbers.push_back(number);
+    }
+  }
+  EXPECT_THAT(end_numbers, ElementsAre(1, 3, 7, 15, 31, 63, 127, 255));
+}
+
+TEST_F(PublisherTest, StoreThatTakesOverRepeatsTheRecentMessages) {
+  TestReplica replica;
+  replica.add_until(100);
+  replica.now += 10s;
+  replica.add_until(110);
+  replica.now += 25ms;
+  replica.add_until(120);
+  replica.store->relay_records({}, publisher_, false);
+  replica.store->relay_records(make_blocks(120, 125), publisher_, true);
+  EXPECT_THAT(flush_at(1s), ElementsAre("0020000103 100 20", "0020000103 120 5"));
+}
+
 TEST_F(PublisherTest, SendsNoPartOfAnImage) {
   publisher_.add_records(make_marker(FeedMarker::Kind::kImageStart, {1, 70}));
   publisher_.add_records(make_blocks(1, 10));
@@ -113,6 +138,7 @@ class SnapshotServerTest : public testing::Test, private ConnectionTransport {
     ByteBuffer input;
     std::size_t unacknowledged_size = 0;
     bool is_closed = false;
+    bool is_reset = false;
   };
 
   void connect(std::uint32_t id) { server_.on_connect(ConnectionId{id}, {replica_.now}); }
@@ -158,7 +184,7 @@ class SnapshotServerTest : public testing::Test, private ConnectionTransport {
     return bytes.size();
   }
   std::uint32_t get_peer_address(ConnectionId connection_id) override {
-    return to_underlying(connection_id) / 100;
+    return clients_[to_underlying(connection_id)].is_reset ? 0 : to_underlying(connection_id) / 100;
   }
   std::size_t get_unacknowledged_size(ConnectionId connection_id) override {
     return clients_[to_underlying(connection_id)].unacknowledged_size;
@@ -197,6 +223,24 @@ TEST_F(SnapshotServerTest, SlowReadersHoldAtMostFourSnapshotsUntilTheirTimeout) 
   EXPECT_EQ(log_in(5), "next 40, closed");
   EXPECT_EQ(poll_after(SnapshotServer::kTransferTimeout, 4), "started, closed");
   EXPECT_EQ(log_in(6), "next 50, closed");
+}
+
+TEST_F(SnapshotServerTest, RefusesALoginInsteadOfSendingAVeryOldSnapshot) {
+  for (std::uint32_t id = 1; id <= 4; ++id) {
+    replica_.add_until(10 * id);
+    replica_.now += 1s;
+    EXPECT_EQ(log_in(id, 1), "started");
+  }
+  replica_.add_until(100'041);
+  EXPECT_EQ(log_in(5), "rejected S, closed");
+}
+
+TEST_F(SnapshotServerTest, ReleasesAConnectionThatItsClientHasReset) {
+  replica_.add_until(10);
+  EXPECT_EQ(log_in(100, 1), "started");
+  EXPECT_EQ(poll_after(100ms, 100), "started");
+  clients_[100].is_reset = true;
+  EXPECT_EQ(poll_after(100ms, 100), "started, closed");
 }
 
 TEST_F(SnapshotServerTest, RefusesOtherNetworksExcessConnectionsAndSilentClients) {
