@@ -17,3 +17,8 @@ Test: `JournalBacklogTest.*`, `TradeJournalTest.JournalThatStaysBehindIsBacklogg
 `DiskFaultTest.BackloggedLeaderResignsOnlyIfNoBackupIsBehind`, and a case of `alert_cases.yml`.
 
 Cost: Trades wait at the engines while the journal is slower than the load.
+
+Measured: In the tester's case the leader's backlog stops at about 2.05 million events after 45 s. The tester's limit of
+50 MB of growth from second 60 to 100 is still missed, with 95 MB. About 55 MB of that is one step near second 60, when
+the first scrub starts; that cause is not confirmed. A first checkpoint adds 20 MB, also on fast disks. In a run of 190
+s on a busy host, the replicas ended at 301 to 347 MB, against 224 MB on fast disks.

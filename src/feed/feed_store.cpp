@@ -53,14 +53,12 @@ void FeedStore::republish_recent_messages(MoldPublisher& publisher) {
     return;
   }
   FeedPosition position = std::max(recent_positions_.front().second, {next_.day_number});
-  for (const Chunk* chunk = nullptr; position < next_; position = chunk->get_end()) {
-    if ((chunk = find_cached_chunk(position)) == nullptr) {
-      break;
-    }
+  while (const Chunk* const chunk = position < next_ ? find_cached_chunk(position) : nullptr) {
     std::size_t count = 0;
     publisher.skip_records(position);
     publisher.add_records(
         chunk->select_blocks(position.message_number, chunk->get_count(), UINT32_MAX, count));
+    position = chunk->get_end();
   }
   publisher.skip_records(next_);
 }
