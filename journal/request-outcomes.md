@@ -18,7 +18,7 @@ changed an account that had left it. Three hashes identified a request, and two 
 |---|---|
 | A runbook step that asks for the firm's token | Rejected: the venue has none, and a mistake moves money twice |
 | The namespace of the account's firm, not the caller's | Rejected: a retry after `account set-firm` would apply again |
-| Also look up the venue's id for a firm's request | Rejected: equal deposits that both parties name alike would merge at any time, and the venue could not repeat two firms' equal ids |
+| Also look up the venue's id for a firm's request | Rejected at first: equal deposits that both parties name alike merge, and the venue cannot repeat two firms' equal ids. A tester then showed that a restore or promotion has no audit row, so transfers do this too after generation 0 |
 | Aliases in the genesis | Rejected: `new-generation` may not get every admin node's directory |
 | The admin node matches a venue request with the void audit rows, by id and hash | Chosen. `audit list`, from which the venue works, has the same rows |
 

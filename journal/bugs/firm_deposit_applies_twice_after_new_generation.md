@@ -16,4 +16,4 @@ an id. See [request outcomes](../request-outcomes.md).
 Test: `test_venue_repeats_a_firms_lost_transfer_under_the_firms_id`.
 
 Cost: After generation 0, a venue's transfer waits until its admin node has read its audit files, which after a restart
-means all of them. A row that no admin node has cannot be matched.
+means all of them. [A later fix](lost_transfer_without_its_row_applies_twice.md) covers a row that the node lacks.

@@ -9,8 +9,9 @@ Symptom: Once the last row's account had left the firm, `--resume` reported a re
 Cause: The row was looked up with the firm's filter.
 
 Fix: The lookup has no filter. A firm's operator cannot see that row, so it continues if the account is not its firm's,
-from the checkpoint's position if there is one.
+from the checkpoint's position.
 
 Test: `test_firms_export_resumes_after_the_last_rows_account_has_left`.
 
-Cost: In that case, without the checkpoint file, another cluster's file is not detected.
+Cost: In that case a firm's operator needs the checkpoint file; see
+[the first fix's fault](firm_resumes_another_clusters_export.md).

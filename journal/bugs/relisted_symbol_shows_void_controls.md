@@ -1,6 +1,6 @@
 # relisted_symbol_shows_void_controls: A relisted symbol showed controls that did not apply
 
-Status: open for `account show`; fixed for `account export`
+Status: fixed
 
 Found by: a model tester.
 

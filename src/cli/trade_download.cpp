@@ -232,8 +232,15 @@ Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const Export
   // The row's account has left the firm, so only the checkpoint can identify the history.
   if (saved_values) {
     KESTREL_RETURN_IF_ERROR(clamp_checkpoint(client, endpoint, *saved_values));
-    values.update(*saved_values);
   }
+  if (!saved_values || !saved_values->contains("position")) {
+    return make_error(
+        "the account of the file's last row, with sequence {}, is not the firm's, and no "
+        "checkpoint "
+        "shows that the file is this cluster's; export to a new file",
+        *sequence);
+  }
+  values.update(*saved_values);
   return {};
 }
 

@@ -146,7 +146,6 @@ def test_another_operators_repeat_does_not_return_a_password(desk):
     fail_unless_equal(desk.create_operator("bob", "admin").fetch_json(command)["password"], None)
 
 
-@mark_open_bug("relisted_symbol_shows_void_controls: `account show` still lists them")
 def test_controls_of_a_delisted_instrument_are_not_shown_for_its_successor(desk):
     def list_controls():
         account = desk.fetch_json("account show 1")
@@ -161,8 +160,7 @@ def test_controls_of_a_delisted_instrument_are_not_shown_for_its_successor(desk)
     desk.end_day()
     desk.run_command("instrument delist SYM000")
     desk.run_command("instrument add SYM000 1 100")
-    assert not list_controls()[2]
-    fail_unless_equal(list_controls(), ([], 0, False))
+    assert list_controls() == ([], 0, False)
     set_controls()
     assert list_controls() == (["SYM000"], 1, True)
 

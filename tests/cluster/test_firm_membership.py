@@ -11,6 +11,7 @@ import pytest
 from kestrel_client import RejectReason
 from support.cluster import kill_nodes
 from support.fix import DropCopy, log_on
+from support.recovery import trade_and_wait
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_until
@@ -189,6 +190,23 @@ def test_firms_export_resumes_after_the_last_rows_account_has_left(cluster, desk
     result = operator.run_command("trades export --resume --format", output_format, "--output",
                                   tmp_path / "firm", expected_exit_code=1)
     assert "does not contain the file's last row" in result.stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--resume"]])
+def test_firm_cannot_resume_another_clusters_export(start_exchange, tmp_path, options):
+    operators = []
+    for account_id in (1, 2):
+        cluster = start_exchange()
+        desk = RiskDesk(cluster)
+        desk.run_command("firm create OWN")
+        desk.run_command("account set-firm", account_id, "OWN")
+        operators.append(desk.create_operator("own", "viewer", "OWN"))
+        trade_and_wait(cluster, 4 * account_id, account_id)
+    path = tmp_path / "trades.csv"
+    operators[0].run_command("trades export --output", path, *options)
+    text = path.read_text()
+    operators[1].run_command("trades export --resume --output", path, expected_exit_code=1)
+    assert path.read_text() == text
 
 
 def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange):

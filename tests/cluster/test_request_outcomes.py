@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.recovery import parse_sequence, start_new_generation
+from support.recovery import parse_sequence, restore_backup, resume_market, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import PRICE, open_session
 from support.waiting import wait_until
@@ -214,6 +214,62 @@ def test_venue_repeats_a_firms_lost_transfer_under_the_firms_id(cluster, desk, t
     assert not desk.fetch_json("account deposit 1 7 --request-id wire-1")["duplicate"]
     assert [fetch_balance(desk, account_id) for account_id in (1, 2)] == [
         "1000012.0000", "1000005.0000"]
+
+
+def create_firm_operator(desk):
+    desk.run_command("firm create NORTH")
+    desk.run_command("account set-firm 1 NORTH")
+    return desk.create_operator("north", "risk", "NORTH")
+
+
+def test_lost_transfer_applies_once_if_its_audit_row_arrives_late(cluster, desk, tmp_path):
+    operator = create_firm_operator(desk)
+    command = "account deposit 1 100 --request-id wire-1"
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.nodes["admin-1"].kill()
+    operator.run_command(command)
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss", "--source",
+                        tmp_path / "backup/sequencer")
+    cluster.run_command("up", "--timeout=0", *(name for name in cluster.nodes if name != "admin-0"))
+    desk.run_command(command, format_url_option(cluster, "admin-1"))
+    cluster.start_nodes()
+    for caller in (desk, operator):
+        assert caller.fetch_json(command, format_url_option(cluster, "admin-0"))["duplicate"]
+    assert fetch_balance(desk, 1) == "1000100.0000"
+
+
+def test_firms_transfer_applies_once_after_a_restore_without_its_row(cluster, desk, tmp_path):
+    operator = create_firm_operator(desk)
+    command = "account withdraw 1 100 --request-id wire-1"
+    cluster.run_command("backup", tmp_path / "backup")
+    operator.run_command(command)
+    restore_backup(cluster, tmp_path / "backup", stays_halted=True)
+    reply = desk.fetch_json(command)
+    resume_market(cluster)
+    assert operator.fetch_json(command) == reply | {"duplicate": True}
+    assert not operator.fetch_json("account withdraw 1 5 --request-id wire-1")["duplicate"]
+    assert fetch_balance(desk, 1) == "999895.0000"
+
+    command = "account deposit 2 5 --request-id wire-2"
+    desk.run_command(command)
+    operator.expect_refusal("unknown_account", command)
+
+
+@pytest.mark.xfail(reason="repeated_firm_kill_becomes_the_venues", raises=pytest.fail.Exception,
+                   strict=True)
+def test_firm_can_end_its_kill_that_the_venue_has_repeated(cluster, desk, tmp_path):
+    operator = create_firm_operator(desk)
+    command = "account kill 1 --request-id kill-1"
+    cluster.run_command("backup", tmp_path / "backup")
+    operator.run_command(command)
+    cluster.run_command("down")
+    start_new_generation(cluster, "--source", tmp_path / "backup/sequencer")
+    desk.run_command(command)
+    status, body = post_action(cluster.nodes["admin-0"], "account reinstate", {"account_id": 1},
+                               operator.token)
+    if status != 200:
+        pytest.fail(body["error"])
 
 
 def test_void_sequence_is_refused_as_a_bound(cluster, desk, tmp_path):

@@ -65,6 +65,9 @@ bool ActionAttempt::prepare_submission() {
   if (result_ && !issue_time_) {
     result_ = tl::unexpected{issue_time_.error()};
   }
+  if (const ApiResult<> status = result_ ? select_venue_key() : ApiResult<>{}; !status) {
+    result_ = tl::unexpected{status.error()};
+  }
   if (result_) {
     deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
     step_ = &ActionAttempt::check_lost_requests;
@@ -72,6 +75,28 @@ bool ActionAttempt::prepare_submission() {
     record_outcome();
   }
   return true;
+}
+
+// Without a lost transfer's audit row, the venue repeats it under its own id. A firm may learn that
+// outcome only for its own account.
+ApiResult<> ActionAttempt::select_venue_key() {
+  if (call_->get_cluster().get_genesis().generation == 0 || submission_.batch.empty() ||
+      !is_transfer(submission_.batch.front().event)) {
+    return {};
+  }
+  if (const Caller& caller = call_->get_caller(); caller.has_firm()) {
+    const auto snapshot = call_->fetch_ledger();
+    std::ignore = call_->take_submission();  // Releases the reader.
+    if (!snapshot && snapshot.error().kind.http_status != kUnknownAccount.http_status) {
+      return tl::unexpected{snapshot.error()};
+    }
+    if (!snapshot || snapshot->ledger.firm_id != caller.firm_id) {
+      return {};
+    }
+  }
+  venue_key_ = make_request_key(call_->get_value<std::string>("request_id"));
+  venue_key_->is_repeat_only = true;
+  return {};
 }
 
 // Only a transfer waits for the audit record: it moves money if it applies twice, and is no
@@ -100,6 +125,9 @@ void ActionAttempt::record_attempt() {
                .find_key(request_id, submission_.batch)
                .value_or(key_);
     record_["request_key"] = format_request_key(key_.id);
+  }
+  if (venue_key_ && venue_key_->id == key_.id) {
+    venue_key_.reset();
   }
   key_.issue_time = issue_time_->time;
   key_.uncertainty_ms = issue_time_->uncertainty_ms;
@@ -158,6 +186,15 @@ bool ActionAttempt::check_standby_is_current() {
 
 bool ActionAttempt::check_reply() {
   const std::optional<AdminReply> reply = reply_->get_reply();
+  // The venue's stored refusal is final for the venue alone.
+  if (venue_key_ && reply &&
+      (reply->status == RequestStatus::kRequestIdConflict ||
+       (reply->status != RequestStatus::kOk && reply->is_duplicate &&
+        call_->get_caller().has_firm()))) {
+    venue_key_.reset();
+    begin_submission();
+    return true;
+  }
   if (reply && reply->status == RequestStatus::kOk) {
     (*result_)["sequence"] = reply->sequence;
     (*result_)["duplicate"] = reply->refused_index != key_.attempt_id;
@@ -313,7 +350,8 @@ void ActionAttempt::begin_submission() {
 void ActionAttempt::send_submission() {
   const std::string audit_row = carries_record() ? format_json(record_) : "";
   key_.is_repeat_only = submission_.is_repeat_only;
-  reply_ = call_->get_cluster().submit_batch(key_, submission_.batch, audit_row);
+  reply_ =
+      call_->get_cluster().submit_batch(venue_key_.value_or(key_), submission_.batch, audit_row);
   if (!audit_row.empty()) {
     audit_.release_row_when_synced(key_.get_row_key(), file_size_);
   }

@@ -51,6 +51,7 @@ class ActionAttempt {
   bool check_standby_copy();
 
   void run_handler();
+  [[nodiscard]] ApiResult<> select_venue_key();
   void record_attempt();
   void begin_completion();
   void begin_submission();
@@ -80,6 +81,8 @@ class ActionAttempt {
   std::optional<IssueTimeQuery> issue_time_query_;
   ApiResult<IssueTime> issue_time_ = IssueTime{.time = LogTime::max()};
   RequestKey key_;
+  /// Set while a transfer under a firm's key first asks for the outcome of the venue's equal one.
+  std::optional<RequestKey> venue_key_;
   Submission submission_;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
   MonotonicTime standby_wait_time_;      // The start of the current wait for the standby.

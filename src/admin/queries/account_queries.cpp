@@ -1,5 +1,6 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
+#include "admin/queries/account_export.h"
 #include "admin/queries/account_history.h"
 #include "admin/queries/account_usage.h"
 #include "core/decimal.h"
@@ -40,12 +41,15 @@ Json fetch_owner_view(ClusterReader& reader, AccountUsage& usage) {
           {"state", result.unresponsive_gateways.empty() ? "inactive" : "unresponsive"}};
 }
 
-Json describe_risk_settings(const AccountLedger& ledger, const RiskSettings& settings) {
+Json describe_risk_settings(const AccountLedger& ledger, const ReferenceData& data) {
+  const RiskSettings& settings = data.get_risk_settings();
   const Firm& firm = settings.get_firm(ledger.firm_id);
   const std::optional<Money> next_balance = settings.find_next_balance(ledger.account_id);
   Json position_limits = Json::array();
   for (const PositionLimit& limit : settings.list_position_limits(ledger.account_id)) {
-    position_limits.emplace_back(describe_position_limit(limit)).erase("account_id");
+    if (!is_relisted(limit.instrument_id, data)) {
+      position_limits.emplace_back(describe_position_limit(limit)).erase("account_id");
+    }
   }
   Json result{{"firm", trim_text(firm.name)},
               {"firm_state", describe_firm(firm)["state"]},
@@ -112,9 +116,11 @@ ApiResult<Json> show_account(Call& call) {
   Json symbols = Json::array();
   Json settings;
   const auto add_reference_data = [&](const ReferenceData& data) {
-    settings = describe_risk_settings(ledger, data.get_risk_settings());
+    settings = describe_risk_settings(ledger, data);
     for (const auto id : std::span{ledger.restricted_instruments}.first(ledger.restricted_count)) {
-      symbols.push_back(trim_text(data.find_instrument(id)->symbol));
+      if (!is_relisted(id, data)) {
+        symbols.push_back(trim_text(data.find_instrument(id)->symbol));
+      }
     }
   };
   KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
