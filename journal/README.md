@@ -154,5 +154,6 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [A distant standby](standby.md)
 - [A promotion verifies what it installs](verified-promotion.md)
 - [Credentials after a restore](held-credentials.md)
+- [An archive describes itself](archive-manifest.md)
 - [Packaging and monitoring checks](packaging.md)
 - [The manual's size](manual.md)

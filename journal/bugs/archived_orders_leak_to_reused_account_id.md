@@ -8,7 +8,8 @@ Symptom: An account id that was newer than the backup was created again for anot
 
 Cause: The export selected an earlier generation's rows by the firm's current account ids.
 
-Fix: For the preceding generation, it selects only the accounts that the genesis has. A firm's export of any other is refused.
+Fix: For the preceding generation, it selects only the accounts that the genesis has. For any other, it compares each account's
+firm with that in [the archive's manifest](../archive-manifest.md), and refuses a difference.
 
 Test: `test_reused_account_id_shows_no_archived_order`.
 

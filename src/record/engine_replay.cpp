@@ -5,8 +5,8 @@
 
 namespace kestrel::record {
 
-EngineReplay::EngineReplay(const NodeContext& node)
-    : context_{node.node_id, node.nonce, node.config, node.genesis, transport_, metrics_},
+EngineReplay::EngineReplay(const NodeContext& node, const Genesis& genesis)
+    : context_{node.node_id, node.nonce, node.config, genesis, transport_, metrics_},
       engine_{make_engine(context_, channels_)} {}
 
 Result<> EngineReplay::load_checkpoint(const RecordFile& checkpoint, RecordStore& store) {

@@ -12,8 +12,8 @@ namespace kestrel::record {
 /// A private engine that replays the record from a checkpoint, and buffers the order events.
 class EngineReplay {
  public:
-  /// Starts at the genesis. It uses only the id, config and genesis of `node`.
-  explicit EngineReplay(const NodeContext& node);
+  /// Starts at `genesis`, which must outlive it. It uses only the id and config of `node`.
+  EngineReplay(const NodeContext& node, const Genesis& genesis);
   EngineReplay(const EngineReplay&) = delete;
   EngineReplay& operator=(const EngineReplay&) = delete;
 

@@ -224,8 +224,14 @@ RecordReader::FileView::FileView(std::uint8_t file_generation, RecordFiles all_f
                        [](const RecordFile& file) { return file.kind == FileKind::kCheckpoint; });
 }
 
-Result<std::unique_ptr<EngineReplay>> RecordReader::start_replay(const RecordFile& checkpoint) {
-  auto replay = std::make_unique<EngineReplay>(node_);
+Result<std::unique_ptr<EngineReplay>> RecordReader::start_replay(const FileView& view,
+                                                                 const RecordFile& checkpoint) {
+  const Genesis* genesis = &node_.genesis;
+  if (view.generation != genesis->generation) {
+    // The catalog keeps the archive from which `view` has its files.
+    genesis = &store_.get_catalog().find_archive(view.generation).value().archive->replay_genesis;
+  }
+  auto replay = std::make_unique<EngineReplay>(node_, *genesis);
   KESTREL_RETURN_IF_ERROR(replay->load_checkpoint(checkpoint, store_));
   return replay;
 }
@@ -236,7 +242,7 @@ Result<RecordCheckpoint> RecordReader::describe_checkpoint(const FileView& view,
   if (const auto entry = checkpoints_.find(key); entry != checkpoints_.end()) {
     return entry->second;
   }
-  return start_replay(checkpoint).map([&](const auto& replay) {
+  return start_replay(view, checkpoint).map([&](const auto& replay) {
     return checkpoints_[key] = replay->describe_state();
   });
 }
@@ -292,7 +298,7 @@ Result<EngineReplay*> RecordReader::acquire_replay(const FileView& view, EventPo
       }
       replays_.pop_back();
     }
-    auto replay = start_replay(checkpoint);
+    auto replay = start_replay(view, checkpoint);
     KESTREL_RETURN_IF_ERROR(replay);
     best = replays_.insert(replays_.end(), {view.generation, std::move(*replay)});
   }

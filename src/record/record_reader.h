@@ -53,7 +53,8 @@ class RecordReader {
   /// Omits the archive if the local files answer `query`.
   [[nodiscard]] Result<FileView> list_needed_files(const RecordQuery& query,
                                                    std::uint64_t readable_index);
-  [[nodiscard]] Result<std::unique_ptr<EngineReplay>> start_replay(const RecordFile& checkpoint);
+  [[nodiscard]] Result<std::unique_ptr<EngineReplay>> start_replay(const FileView& view,
+                                                                   const RecordFile& checkpoint);
   [[nodiscard]] Result<RecordCheckpoint> describe_checkpoint(const FileView& view,
                                                              const RecordFile& checkpoint);
   /// Returns the number of checkpoints whose day is before `day_number`.

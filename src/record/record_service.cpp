@@ -1,5 +1,7 @@
 #include "record/record_service.h"
 
+#include <charconv>
+
 #include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
@@ -60,29 +62,42 @@ std::string encode_value(const WireValue auto& value) {
   return encode_record_body(value, std::vector<AccountId>{});
 }
 
+/// A replica of 0.4.0 sends no `generation`, and means the current one.
+std::uint8_t get_requested_generation(const ReceivedRequest& request, const Genesis& genesis) {
+  const std::string text = request.get_query_value("generation");
+  std::uint8_t generation = genesis.generation;
+  std::from_chars(text.data(), text.data() + text.size(), generation);
+  return generation;
+}
+
 class HttpPeer final : public RecordPeer {
  public:
-  HttpPeer(const Deployment& deployment, const NodeConfig& node, std::uint64_t genesis_id,
-           std::function<bool()> should_stop)
-      : deployment_{deployment},
-        node_{node},
-        genesis_id_{genesis_id},
-        should_stop_{std::move(should_stop)} {}
+  HttpPeer(const Deployment& deployment, const NodeConfig& node, std::function<bool()> should_stop)
+      : deployment_{deployment}, node_{node}, should_stop_{std::move(should_stop)} {}
 
-  Result<std::vector<FileExtent>> list_files() override {
-    auto body = send_node_request(deployment_, node_, {"GET", kFileListPath}, kPeerTimeout)
+  Result<std::vector<FileExtent>> list_files(std::uint8_t generation,
+                                             std::uint64_t genesis_id) override {
+    auto body = send_request({"GET", kFileListPath}, generation)
                     .and_then(decode_body<std::uint64_t, FileExtent>);
     KESTREL_RETURN_IF_ERROR(body);
-    if (body->header != genesis_id_) {
+    if (body->header != genesis_id) {
       return make_error("{} has another genesis", format_node_name(node_.id));
     }
     return std::move(body->rows);
   }
 
-  Result<> copy_file(const FileExtent& extent, File& destination) override {
+  Result<std::optional<ArchiveManifest>> fetch_manifest(std::uint8_t generation) override {
+    const auto body = send_request({"GET", kRecordManifestPath}, generation)
+                          .and_then(decode_body<ManifestReply, std::byte>);
+    KESTREL_RETURN_IF_ERROR(body);
+    return body->header.has_manifest ? std::optional{ArchiveManifest::decode(body->rows)}
+                                     : std::nullopt;
+  }
+
+  Result<> copy_file(std::uint8_t generation, const FileExtent& extent,
+                     File& destination) override {
     for (FilePartRequest request{extent}; !should_stop_(); request.offset += kFilePartSize) {
-      const auto part = send_node_request(
-          deployment_, node_, {"POST", kFilePartPath, encode_value(request)}, kPeerTimeout);
+      const auto part = send_request({"POST", kFilePartPath, encode_value(request)}, generation);
       KESTREL_RETURN_IF_ERROR(part);
       KESTREL_RETURN_IF_ERROR(destination.write(request.offset, std::as_bytes(std::span{*part})));
       if (part->size() < kFilePartSize) {
@@ -94,9 +109,14 @@ class HttpPeer final : public RecordPeer {
   }
 
  private:
+  [[nodiscard]] Result<std::string> send_request(HttpRequest request,
+                                                 std::uint8_t generation) const {
+    request.target += fmt::format("?generation={}", generation);
+    return send_node_request(deployment_, node_, request, kPeerTimeout);
+  }
+
   const Deployment& deployment_;
   const NodeConfig& node_;
-  std::uint64_t genesis_id_;
   std::function<bool()> should_stop_;
 };
 
@@ -112,6 +132,7 @@ RecordService::RecordService(NodeRuntime& runtime, EngineNode& node)
 Result<std::unique_ptr<RecordService>> RecordService::start(NodeRuntime& runtime, Disk& disk,
                                                             EngineNode& node) {
   std::unique_ptr<RecordService> service{new RecordService{runtime, node}};
+  service->filling_gauge_.set(1);
   service->store_->enforce_limit();
   disk.set_retire_handler(std::bind_front(&RecordStore::retain_file, service->store_));
   service->add_routes(runtime.get_http_router());
@@ -152,7 +173,10 @@ void RecordService::add_routes(HttpRouter& router) {
   add_route("GET", kRecordRangesPath, kReplayPool, [this](const auto&) { return serve_ranges(); });
   add_route("POST", kRecordArchivePath, kStatusPool,
             std::bind_front(&RecordService::serve_archive, this));
-  add_route("GET", kFileListPath, kCopyPool, [this](const auto&) { return serve_file_list(); });
+  add_route("GET", kRecordManifestPath, kReplayPool,
+            std::bind_front(&RecordService::serve_manifest, this));
+  add_route("GET", kFileListPath, kCopyPool,
+            std::bind_front(&RecordService::serve_file_list, this));
   add_route("POST", kFilePartPath, kCopyPool,
             std::bind_front(&RecordService::serve_file_part, this));
 }
@@ -246,7 +270,11 @@ Result<std::string> RecordService::serve_archive(const ReceivedRequest& request)
   const std::scoped_lock lock{job_mutex_};
   const auto entry = job_results_.find(job);
   if (entry == job_results_.end()) {
-    pending_job_ = pending_job_.value_or(job);
+    if (!pending_job_) {
+      pending_job_ = job;
+      const Bytes manifest = std::as_bytes(std::span{body->rows});
+      pending_manifest_.assign(manifest.begin(), manifest.end());
+    }
     job_condition_.notify_one();
     return encode_value(RecordPage{.status = PageStatus::kPartial});
   }
@@ -254,14 +282,35 @@ Result<std::string> RecordService::serve_archive(const ReceivedRequest& request)
       [] { return encode_value(RecordPage{.status = PageStatus::kComplete}); });
 }
 
-Result<std::string> RecordService::serve_file_list() {
-  const auto files = fetch_status().and_then(
-      [&](const RecordStatus& status) { return store_->list_local_files(status.readable_index); });
+Result<std::string> RecordService::serve_manifest(const ReceivedRequest& request) {
+  const std::uint8_t generation = get_requested_generation(request, runtime_.get_context().genesis);
+  return store_->get_catalog()
+      .find_archive(generation)
+      .map([](const ArchiveCatalog::Lookup& lookup) {
+        return lookup.archive
+                   ? encode_record_body(ManifestReply{true}, lookup.archive->manifest.encode())
+                   : encode_value(ManifestReply{}) + lookup.absence_cause;
+      });
+}
+
+Result<std::string> RecordService::serve_file_list(const ReceivedRequest& request) {
+  const Genesis& genesis = runtime_.get_context().genesis;
+  const std::uint8_t generation = get_requested_generation(request, genesis);
+  std::uint64_t genesis_id = genesis.id;
+  if (generation != genesis.generation) {
+    const auto lookup = store_->get_catalog().find_archive(generation);
+    KESTREL_RETURN_IF_ERROR(lookup);
+    genesis_id = lookup->archive ? lookup->archive->manifest.genesis_id : 0;
+  }
+  const auto files = fetch_status().and_then([&](const RecordStatus& status) {
+    return generation == genesis.generation ? store_->list_files(status.readable_index)
+                                            : store_->list_archived_files(generation);
+  });
   KESTREL_RETURN_IF_ERROR(files);
   std::vector<FileExtent> extents;
   std::ranges::copy_if(*files, std::back_inserter(extents),
                        [](const RecordFile& file) { return !file.path.empty(); });
-  return encode_record_body(runtime_.get_context().genesis.id, extents);
+  return encode_record_body(genesis_id, extents);
 }
 
 Result<std::string> RecordService::serve_file_part(const ReceivedRequest& request) {
@@ -269,7 +318,10 @@ Result<std::string> RecordService::serve_file_part(const ReceivedRequest& reques
   KESTREL_RETURN_IF_ERROR(body);
   const FileExtent& extent = body->header.extent;
   // The requester has the extent from serve_file_list, so its entries are committed.
-  const auto files = store_->list_local_files(extent.last_index);
+  const Genesis& genesis = runtime_.get_context().genesis;
+  const auto files = extent.location == FileLocation::kArchived
+                         ? store_->list_archived_files(get_requested_generation(request, genesis))
+                         : store_->list_local_files(extent.last_index);
   KESTREL_RETURN_IF_ERROR(files);
   const auto file = std::ranges::find_if(*files, [&](const RecordFile& candidate) {
     return candidate.kind == extent.kind && candidate.start_index == extent.start_index &&
@@ -323,8 +375,13 @@ Result<> RecordService::run_archive_job(ArchiveRequest job, const std::stop_toke
   const auto end_index = reader_.find_day_end(job.day_number, *readable_index);
   lock.unlock();
   KESTREL_RETURN_IF_ERROR(end_index);
+  if (!pending_manifest_.empty()) {  // An admin node of 0.4.0 sends none.
+    KESTREL_RETURN_IF_ERROR(store_->get_catalog().store_manifest(
+        store_->get_catalog().get_directory(), pending_manifest_));
+  }
   const ByteBuffer genesis_image =
-      std::make_unique<EngineReplay>(runtime_.get_context())->save_checkpoint();
+      std::make_unique<EngineReplay>(runtime_.get_context(), runtime_.get_context().genesis)
+          ->save_checkpoint();
   return store_->archive_files(*end_index, *readable_index, genesis_image, [&] {
     store_->enforce_limit();
     return stop_token.stop_requested();
@@ -332,15 +389,20 @@ Result<> RecordService::run_archive_job(ArchiveRequest job, const std::stop_toke
 }
 
 void RecordService::repair_from_peers(const std::stop_token& stop_token) {
-  // A record without a gap costs the event loop no task.
+  const NodeContext& context = runtime_.get_context();
   const auto files = store_->list_files(kNoLastIndex);
-  if (!store_->has_capacity() || !files || find_replayable_ranges(*files).size() == 1 ||
-      !runtime_.get_context().metrics.is_healthy()) {
+  if (!files || !context.metrics.is_healthy()) {
     return;
+  }
+  const bool has_gap = store_->has_capacity() && find_replayable_ranges(*files).size() > 1;
+  // A record without a gap costs the event loop no task.
+  if (!has_gap && (filling_gauge_.get_value() == 0 || context.genesis.generation == 0)) {
+    return filling_gauge_.set(0);
   }
   const Deployment& initial = runtime_.get_deployment();
   const Deployment deployment = load_deployment(initial.config_path).value_or(initial);
-  const NodeId own_id = runtime_.get_context().node_id;
+  const NodeId own_id = context.node_id;
+  bool has_copied = false;
   for (std::uint8_t offset = 1; offset < kReplicaCount; ++offset) {
     const NodeConfig* const node =
         deployment.find_node(get_replica(own_id, (own_id.replica_index + offset) % kReplicaCount));
@@ -348,13 +410,21 @@ void RecordService::repair_from_peers(const std::stop_token& stop_token) {
     if (node == nullptr || !status) {
       continue;
     }
-    HttpPeer peer{deployment, *node, runtime_.get_context().genesis.id, [&] {
+    HttpPeer peer{deployment, *node, [&] {
                     store_->enforce_limit();
                     return stop_token.stop_requested();
                   }};
-    if (const Result<> result = repair_record(*store_, status->readable_index, peer); !result) {
+    Result<> result = repair_record(*store_, context.genesis, status->readable_index, peer);
+    if (result && filling_gauge_.get_value() != 0) {
+      result = copy_earlier_archives(*store_, context.genesis, peer);
+    }
+    if (!result) {
       spdlog::debug("the order record is not repaired yet: {}", result.error().message);
     }
+    has_copied = has_copied || result;
+  }
+  if (has_copied) {
+    filling_gauge_.set(0);
   }
 }
 

@@ -32,7 +32,8 @@ class RecordService {
   [[nodiscard]] Result<std::string> serve_page(const ReceivedRequest& request, bool is_open_orders);
   [[nodiscard]] Result<std::string> serve_ranges();
   [[nodiscard]] Result<std::string> serve_archive(const ReceivedRequest& request);
-  [[nodiscard]] Result<std::string> serve_file_list();
+  [[nodiscard]] Result<std::string> serve_manifest(const ReceivedRequest& request);
+  [[nodiscard]] Result<std::string> serve_file_list(const ReceivedRequest& request);
   [[nodiscard]] Result<std::string> serve_file_part(const ReceivedRequest& request);
 
   void run_maintenance(const std::stop_token& stop_token);
@@ -43,6 +44,8 @@ class RecordService {
   EngineNode& node_;
   Replica& replica_ = node_.get_replica();
   const std::shared_ptr<RecordStore> store_;  // Shared with the Disk, which outlives the service.
+  Metric& filling_gauge_ = runtime_.get_context().metrics.add_gauge(
+      "record_filling", "1 until the order record has first copied what only a peer has");
 
   /// An applied index that was not yet synced, and when detect_sync_stall saw that.
   std::uint64_t unsynced_index_ = 0;
@@ -51,8 +54,9 @@ class RecordService {
   std::mutex reader_mutex_;
   RecordReader reader_{runtime_.get_context(), *store_};
 
-  std::mutex job_mutex_;  // Guards the next two members.
+  std::mutex job_mutex_;  // Guards the next three members.
   std::optional<ArchiveRequest> pending_job_;
+  ByteBuffer pending_manifest_;  // Does not change while there is a `pending_job_`.
   std::map<ArchiveRequest, Result<>> job_results_;  // A failure is reported once.
   std::condition_variable_any job_condition_;
   std::jthread maintenance_thread_;

@@ -19,16 +19,6 @@ constexpr std::uint64_t kFreeSpaceDivisor = 4;
 constexpr std::uint64_t kMinFreeSegmentCount = 4;
 constexpr std::size_t kCopyBatchSize = 4 << 20;
 
-std::string format_generation_prefix(std::uint8_t generation) {
-  return fmt::format("generation-{}-", generation);
-}
-
-std::string format_generation_name(const Genesis& genesis) {
-  return fmt::format("{}{:016x}", format_generation_prefix(genesis.generation), genesis.id);
-}
-
-std::string format_engine_name(NodeId node_id) { return fmt::format("engine-{}", node_id.index); }
-
 Result<> rename_durably(const fs::path& path, const fs::path& new_path) {
   if (::rename(path.c_str(), new_path.c_str()) != 0) {
     return make_errno_error("cannot rename {} to {}", path.native(), new_path.native());
@@ -92,8 +82,7 @@ RecordStore::RecordStore(const Deployment& deployment, const NodeConfig& node,
       generation_{genesis.generation},
       data_directory_{node.data_directory},
       retained_directory_{data_directory_ / "record" / format_generation_name(genesis)},
-      archive_directory_{config_.archive_directory / format_generation_name(genesis) /
-                         format_engine_name(node.id)},
+      catalog_{deployment, node.id, genesis},
       size_{metrics.add_gauge("record_bytes", "Size of the order record that is not archived")},
       limit_{metrics.add_gauge("record_limit_bytes", "At this size it keeps no more files")},
       dropped_count_{metrics.add_counter("record_dropped_files_total",
@@ -202,7 +191,7 @@ Result<RecordFiles> RecordStore::list_whole_files(std::uint64_t readable_index,
   for (const auto& part :
        {list_live_files(data_directory_, readable_index),
         list_stored_files(retained_directory_, FileLocation::kRetained),
-        includes_archive ? list_stored_files(archive_directory_, FileLocation::kArchived)
+        includes_archive ? list_stored_files(catalog_.get_directory(), FileLocation::kArchived)
                          : RecordFiles{}}) {
     KESTREL_RETURN_IF_ERROR(part);
     files.insert(files.end(), part->begin(), part->end());
@@ -211,26 +200,16 @@ Result<RecordFiles> RecordStore::list_whole_files(std::uint64_t readable_index,
 }
 
 Result<RecordFiles> RecordStore::list_archived_files(std::uint8_t generation) {
-  std::vector<fs::path> directories;
-  std::error_code error;
-  for (fs::directory_iterator entry{config_.archive_directory, error}, end;
-       generation != generation_ && entry != end; entry.increment(error)) {
-    if (entry->path().filename().native().starts_with(format_generation_prefix(generation))) {
-      directories.push_back(entry->path() / format_engine_name(node_id_));
+  fs::path directory = catalog_.get_directory();
+  if (generation != generation_) {
+    const auto lookup = catalog_.find_archive(generation);
+    KESTREL_RETURN_IF_ERROR(lookup);
+    if (!lookup->archive) {
+      return RecordFiles{};
     }
+    directory = lookup->archive->directory;
   }
-  if (error && error != std::errc::no_such_file_or_directory && generation != generation_) {
-    return make_error("cannot list {}: {}", config_.archive_directory.native(), error.message());
-  }
-  if (directories.size() > 1) {
-    return make_error("{} has generation {} of several clusters",
-                      config_.archive_directory.native(), generation);
-  }
-  if (directories.empty() && generation != generation_) {
-    return RecordFiles{};
-  }
-  auto files = list_stored_files(directories.empty() ? archive_directory_ : directories.front(),
-                                 FileLocation::kArchived);
+  auto files = list_stored_files(directory, FileLocation::kArchived);
   KESTREL_RETURN_IF_ERROR(files);
   apply_corruption(*files);
   return files;
@@ -294,7 +273,13 @@ Result<bool> RecordStore::verify_file(const RecordFile& file) {
 
 Result<> RecordStore::add_file(const FileExtent& extent, const FileProducer& write_content) {
   const bool is_retained = extent.location == FileLocation::kRetained;
-  const fs::path& directory = is_retained ? retained_directory_ : archive_directory_;
+  return add_file(is_retained ? retained_directory_ : catalog_.get_directory(), extent,
+                  write_content);
+}
+
+Result<> RecordStore::add_file(const fs::path& directory, const FileExtent& extent,
+                               const FileProducer& write_content) {
+  const bool is_retained = extent.location == FileLocation::kRetained;
   KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
   const fs::path path = directory / extent.format_name();
   const RecordFile temporary{extent, directory / (format_node_name(node_id_) + kTemporarySuffix)};

@@ -7,6 +7,7 @@
 #include "config/deployment.h"
 #include "core/metrics.h"
 #include "core/reference_data.h"
+#include "record/archive_catalog.h"
 #include "record/record_files.h"
 #include "storage/disk.h"
 
@@ -31,6 +32,8 @@ class RecordStore {
   [[nodiscard]] std::uint64_t get_retained_size() const { return size_.get_value(); }
   [[nodiscard]] std::uint64_t get_size_limit() const { return limit_.get_value(); }
 
+  [[nodiscard]] ArchiveCatalog& get_catalog() { return catalog_; }
+
   /// Lists the current generation's files in every location, without their known corrupt parts.
   [[nodiscard]] Result<RecordFiles> list_files(std::uint64_t readable_index);
   /// As above, but does not access the archive, which may be remote.
@@ -43,6 +46,9 @@ class RecordStore {
 
   /// Durably adds a retained or archived file, after it has read it back.
   [[nodiscard]] Result<> add_file(const FileExtent& extent, const FileProducer& write_content);
+  /// Likewise, to `directory`.
+  [[nodiscard]] Result<> add_file(const std::filesystem::path& directory, const FileExtent& extent,
+                                  const FileProducer& write_content);
   /// Makes the archive have every file that starts before `end_index`, and the checkpoint there.
   /// Only then it deletes the retained ones. `genesis_image` is the checkpoint 0. Fails if it would
   /// omit entries because of a read error.
@@ -73,7 +79,7 @@ class RecordStore {
   const std::uint8_t generation_;
   const std::filesystem::path data_directory_;
   const std::filesystem::path retained_directory_;
-  const std::filesystem::path archive_directory_;
+  ArchiveCatalog catalog_;
 
   std::mutex mutex_;  // Guards the members below, and the writes of the metrics.
   std::map<std::filesystem::path, Damage> damages_;

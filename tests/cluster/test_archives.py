@@ -1,10 +1,13 @@
 """Tests that an archived day exports unchanged, or is refused, whatever happens to the cluster."""
 
+import shutil
+
 import pytest
 
-from support.recovery import restore_backup
+from support.hosts import Hosts
+from support.recovery import SMALL_JOURNALS, restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
-from support.session import open_session
+from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 
 
 @pytest.fixture
@@ -20,6 +23,37 @@ def archive_day(desk):
     desk.end_day()
     desk.run_command("orders archive --day-number", day_number)
     return desk.export_orders("--day-number", day_number)
+
+
+def execute_match(cluster, symbol=SYMBOLS[0]):
+    open_session(cluster, 10).enter_order(1, symbol=symbol)
+    return open_session(cluster, 11).execute_order(1, side="S", symbol=symbol).match_number
+
+
+def restart_in_new_generation(cluster):
+    cluster.run_command("down")
+    start_new_generation(cluster)
+
+
+def add_engine(cluster):
+    cluster.run_command("add-engine", "--on", "local")
+    cluster.run_command("down")
+    cluster.start_nodes()
+
+
+def remove_manifests(tmp_path):
+    """Leave the archive as 0.4.0 writes it."""
+    for path in tmp_path.glob("archive/*/*/manifest"):
+        path.unlink()
+
+
+def export_archive(desk, day_number=1, generation=0):
+    return desk.export_orders("--day-number", day_number, "--generation", generation)
+
+
+def expect_refused_export(desk, *options, day_number=1, generation=0):
+    return desk.run_command("orders export --day-number", day_number, "--generation", generation,
+                            *options, expected_exit_code=1).stderr
 
 
 def create_account(desk, account_id, firm):
@@ -49,3 +83,149 @@ def test_reused_account_id_shows_no_archived_order(start_archiving_cluster, tmp_
     assert viewer.export_orders(*options, "--account-id=1001") == []
     assert desk.export_orders(*options, "--firm=south") == own_rows
     assert desk.export_orders(*options) == rows
+
+    restart_in_new_generation(cluster)
+    assert "account 1001 was not this firm's" in expect_refused_export(viewer)
+    assert viewer.export_orders(*options, "--account-id=1") == own_rows
+
+
+@pytest.mark.parametrize("has_manifests", [True, False])
+def test_export_is_unchanged_after_a_move_an_added_engine_and_two_generations(
+        start_archiving_cluster, tmp_path, has_manifests):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    desk.apply_action("instrument add ALPHA 0.01 100 --engine 0")
+    execute_match(cluster, "ALPHA")
+    desk.run_command("market call")
+    open_session(cluster, 1).enter_order(10, price=PRICE + 10_000)
+    open_session(cluster, 2).enter_order(10, side="S", price=PRICE - 10_000)
+    desk.run_command("market uncross")
+    rows = archive_day(desk)
+    if not has_manifests:
+        remove_manifests(tmp_path)
+    desk.run_command("instrument move", f"{SYMBOLS[0]}=1")
+    restart_in_new_generation(cluster)
+    assert export_archive(desk) == rows
+    add_engine(cluster)
+    desk.start_day()
+    assert export_archive(desk) == rows
+    restart_in_new_generation(cluster)
+    assert export_archive(desk) == rows
+
+
+@pytest.mark.parametrize("has_manifests", [True, False])
+def test_export_is_unchanged_or_refused_after_a_restore_voids_an_engine_and_a_symbol(
+        start_archiving_cluster, tmp_path, has_manifests):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    cluster.run_command("backup", tmp_path / "backup")
+    add_engine(cluster)
+    desk.end_day()
+    desk.start_day()
+    desk.apply_action("instrument add ALPHA 0.01 100 --engine 2")
+    for symbol in "ALPHA", SYMBOLS[0]:
+        execute_match(cluster, symbol)
+    rows = archive_day(desk)
+    if not has_manifests:
+        remove_manifests(tmp_path)
+    restore_backup(cluster, tmp_path / "backup")
+    desk.run_command("instrument add BETA 0.01 100 --engine 0")
+    assert "generation 0 had 3 engines" in expect_refused_export(desk, day_number=2)
+    add_engine(cluster)
+    if has_manifests:
+        assert export_archive(desk, 2) == rows
+    else:
+        assert "lacks the symbol" in expect_refused_export(desk, day_number=2)
+
+
+def test_day_in_which_an_earlier_generation_began_is_refused(start_archiving_cluster):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    execute_match(cluster)
+    restart_in_new_generation(cluster)
+    desk.end_day()
+    desk.start_day()
+    execute_match(cluster)
+    rows = archive_day(desk)
+    restart_in_new_generation(cluster)
+    assert "generation 1 began in day 1" in expect_refused_export(desk, generation=1)
+    assert export_archive(desk, 2, generation=1) == rows
+
+
+@pytest.mark.parametrize("has_manifests", [True, False])
+def test_shared_archive_shows_no_other_clusters_orders(start_archiving_cluster, tmp_path,
+                                                       has_manifests):
+    other_cluster, cluster = start_archiving_cluster(), start_archiving_cluster()
+    execute_match(other_cluster)
+    archive_day(RiskDesk(other_cluster))
+    other_cluster.run_command("down")
+    if not has_manifests:
+        remove_manifests(tmp_path)
+    restart_in_new_generation(cluster)
+    assert "has 0 archives of this cluster" in expect_refused_export(RiskDesk(cluster))
+
+
+@pytest.mark.parametrize("is_archived_again", [False, True])
+def test_break_after_the_archiving_is_exported_or_reported(start_archiving_cluster,
+                                                           is_archived_again):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    match_number = execute_match(cluster)
+    archive_day(desk)
+    desk.run_command("trades break", match_number, "--reason=error")
+    if is_archived_again:
+        desk.run_command("orders archive --day-number 1")
+    desk.start_day()
+    rows = desk.export_orders("--day-number=1")
+    restart_in_new_generation(cluster)
+    if is_archived_again:
+        assert export_archive(desk) == rows
+    else:
+        assert "a trade break followed" in expect_refused_export(desk)
+
+
+def test_archives_on_each_host_survive_the_replacement_of_all_hosts(init_exchange, watch_directory):
+    def record_day():
+        open_session(hosts.cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(8000)
+        return archive_day(desk)
+
+    hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)
+    desk = RiskDesk(hosts.cluster)
+    first_rows = record_day()
+    for name in "abc":
+        hosts.run_command(name, "down")
+    hosts.run_command("a", "new-generation", "--accept-data-loss", "--generation=1", *(
+        f"--source={path}" for name in "abc"
+        for path in hosts.directories[name].glob("data/sequencer-?")))
+    genesis_path = hosts.directories["a"] / "genesis.bin"
+    shutil.copy(genesis_path, hosts.cluster.directory)
+    for name in "bc":
+        hosts.run_command(name, "new-generation", "--accept-data-loss", "--genesis", genesis_path)
+    hosts.start_nodes("abc")
+    desk.start_day()
+    second_rows = record_day()
+    desk.start_day()
+    open_session(hosts.cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(8000)
+    third_rows = desk.export_orders()
+
+    names = list("abc")
+    for old_name, new_name in zip("abc", "def"):
+        hosts.cluster.run_command("move", old_name, "--to", hosts.get_entry(new_name))
+        hosts.install_host(new_name)
+        names.append(new_name)
+        hosts.apply_config(names)
+    desk = RiskDesk(hosts.cluster)
+    assert export_archive(desk) == first_rows
+    assert desk.export_orders("--day-number=2") == second_rows
+    assert desk.export_orders() == third_rows
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/order-record-gap.md")
+def test_full_record_loses_no_event_while_the_archive_has_room(start_archiving_cluster):
+    cluster = start_archiving_cluster(*SMALL_JOURNALS, f"record.quota_bytes={1 << 20}")
+    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    for _ in range(100):
+        session.generate_trade_reports(8000)
+        if min(cluster.fetch_metrics("engine-0", "record_dropped_files_total")) > 0:
+            pytest.fail("every replica has dropped a file of the order record")

@@ -114,6 +114,10 @@ Result<> check_runs_as_configured(const Deployment& deployment, const NodeConfig
 Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, NodeId node_id) {
   KESTREL_RETURN_IF_ERROR(check_runs_as_configured(deployment, peer));
   KESTREL_RETURN_IF_ERROR(check_is_in_service(deployment, peer));
+  if (node_id.role == Role::kEngine &&
+      fetch_status(deployment, peer.id).metrics["record_filling"] != 0) {
+    return make_error("{} is still copying the order record", format_node_name(peer.id));
+  }
   if (node_id.role != Role::kAdmin) {
     return {};
   }

@@ -1,5 +1,6 @@
 #include <boost/algorithm/string/split.hpp>
 
+#include "admin/queries/archive_description.h"
 #include "admin/queries/engine_record.h"
 #include "admin/queries/order_formatter.h"
 #include "admin/queries/order_queries.h"
@@ -65,6 +66,19 @@ ApiResult<ExportCursor> parse_cursor(const std::string& text) {
   return cursor;
 }
 
+/// A restore voids instruments, whose symbols an archive of 0.4.0 lacks.
+ApiResult<> check_instruments_are_known(std::span<const OrderEvent> events,
+                                        const ArchiveManifest& manifest) {
+  for (const OrderEvent& event : events) {
+    if (event.instrument_id != kNoInstrument &&
+        to_underlying(event.instrument_id) >= manifest.instruments.size()) {
+      return make_api_error(kNotRetained, "the archive lacks the symbol of instrument {}",
+                            event.instrument_id);
+    }
+  }
+  return {};
+}
+
 /// Builds one page.
 class OrderExport {
  public:
@@ -75,14 +89,15 @@ class OrderExport {
  private:
   ApiResult<> start_cursor();
   ApiResult<> resume_cursor(const std::string& text);
-  /// A restore voids accounts, whose ids another firm can then get.
-  ApiResult<> remove_reused_account_ids(std::optional<std::vector<AccountId>>& account_ids) const;
+  ApiResult<> load_manifest();
   /// Lets the engines that have reached their last index read what has been logged since.
   void extend_cursor();
   ApiResult<std::vector<std::optional<EventPage>>> fetch_pages(
       const std::optional<std::vector<AccountId>>& account_ids);
   /// Returns the text of a row of the type `gap`, or an error without `allow_gaps`.
   ApiResult<std::string> admit_gap(const std::string& description) const;
+  /// Reports what the generation's record lacks at the start and the end of the day.
+  ApiResult<> append_generation_gaps();
   ApiResult<> skip_gap(std::size_t engine_index, RecordPage& page);
   void merge_pages(const std::vector<std::optional<EventPage>>& pages, const EventFilter& filter);
 
@@ -100,6 +115,7 @@ class OrderExport {
   const bool is_following_ = call_.find_value<bool>("follow").value_or(false);
   const TradeFormat format_ =
       static_cast<TradeFormat>(call_.find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}));
+  std::optional<ArchiveManifest> manifest_;  // Of an earlier generation.
   ExportCursor cursor_;
   std::optional<OrderFormatter> formatter_;
   std::string rows_;
@@ -107,6 +123,7 @@ class OrderExport {
 
 ApiResult<OrderPage> OrderExport::read_page() {
   const auto cursor_text = call_.find_value<std::string>("cursor");
+  KESTREL_RETURN_IF_ERROR(load_manifest());
   KESTREL_RETURN_IF_ERROR(cursor_text ? resume_cursor(*cursor_text) : start_cursor());
   if (is_following_ && cursor_text) {
     extend_cursor();
@@ -117,20 +134,21 @@ ApiResult<OrderPage> OrderExport::read_page() {
     cursor_.sequence = *sequence;
     auto account_ids = select_accounts(call_, *sequence);
     KESTREL_RETURN_IF_ERROR(account_ids);
-    KESTREL_RETURN_IF_ERROR(remove_reused_account_ids(*account_ids));
+    if (const auto firm_name = call_.find_value<FirmName>("firm"); firm_name && manifest_) {
+      auto archived_ids = select_archived_accounts(account_ids->value(), *firm_name,
+                                                   cursor_.generation, *manifest_, genesis_);
+      KESTREL_RETURN_IF_ERROR(archived_ids);
+      *account_ids = std::move(*archived_ids);
+    }
     KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
-      formatter_.emplace(format_, data.get_instruments(), cursor_.generation);
+      formatter_.emplace(format_, manifest_ ? manifest_->instruments : data.get_instruments(),
+                         cursor_.generation);
     }));
     if (!cursor_text && format_ == TradeFormat::kCsv) {
       rows_ = OrderFormatter::format_csv_header();
     }
-    if (!cursor_text && generation_ == genesis_.generation && generation_ > 0 &&
-        cursor_.day_number <= genesis_.market.day_number) {
-      const auto text = admit_gap(fmt::format(
-          "generation {} began in day {}, and earlier events are only in the archive of theirs",
-          generation_, genesis_.market.day_number));
-      KESTREL_RETURN_IF_ERROR(text);
-      formatter_->append_gap({}, *text, rows_);
+    if (!cursor_text) {
+      KESTREL_RETURN_IF_ERROR(append_generation_gaps());
     }
     auto pages = fetch_pages(*account_ids);
     KESTREL_RETURN_IF_ERROR(pages);
@@ -139,6 +157,9 @@ ApiResult<OrderPage> OrderExport::read_page() {
       auto& page = (*pages)[index];
       if (page && page->header.status == PageStatus::kMissing) {
         KESTREL_RETURN_IF_ERROR(skip_gap(index, page->header));
+      }
+      if (page && manifest_) {
+        KESTREL_RETURN_IF_ERROR(check_instruments_are_known(page->rows, *manifest_));
       }
       if (page) {
         event_lists.emplace_back(page->rows);
@@ -168,20 +189,17 @@ ApiResult<> OrderExport::start_cursor() {
   MarketState market;
   KESTREL_RETURN_IF_ERROR(call_.visit_reference_data(
       [&](const ReferenceData& data) { market = data.get_market_state(); }));
+  const std::size_t engine_count = manifest_ ? manifest_->engine_count : market.engine_count;
   const std::uint32_t day_number =
       call_.find_value<std::uint32_t>("day_number").value_or(market.day_number);
-  if (generation_ > genesis_.generation) {
-    return make_api_error(kInvalidArgument, "generation: {} is after the current one, {}",
-                          generation_, genesis_.generation);
-  }
   if (day_number == 0 || (day_number > market.day_number && generation_ == genesis_.generation)) {
     return make_api_error(kInvalidArgument, "day_number: {} is not from 1 to the current day, {}",
                           day_number, market.day_number);
   }
   cursor_ = {static_cast<std::uint8_t>(generation_), day_number, Sequence{},
-             std::vector<EngineCursor>(market.engine_count)};
+             std::vector<EngineCursor>(engine_count)};
   const bool is_current = day_number == market.day_number && generation_ == genesis_.generation;
-  for (const auto& result : map_in_parallel(market.engine_count, [&](std::size_t index) {
+  for (const auto& result : map_in_parallel(engine_count, [&](std::size_t index) {
          EngineRecord record = get_record(index);
          ApiResult<std::uint64_t> last_index = kNoLastIndex;
          if (is_current) {
@@ -216,28 +234,24 @@ ApiResult<> OrderExport::resume_cursor(const std::string& text) {
   return {};
 }
 
-ApiResult<> OrderExport::remove_reused_account_ids(
-    std::optional<std::vector<AccountId>>& account_ids) const {
-  if (generation_ == genesis_.generation || !call_.find_value<FirmName>("firm")) {
+ApiResult<> OrderExport::load_manifest() {
+  if (generation_ > genesis_.generation) {
+    return make_api_error(kInvalidArgument, "generation: {} is after the current one, {}",
+                          generation_, genesis_.generation);
+  }
+  if (generation_ == genesis_.generation) {
     return {};
   }
-  std::uint8_t parent = genesis_.generation - 1;
-  while (parent > 0 && is_skipped_generation(genesis_, parent)) {
-    --parent;
+  auto manifest = fetch_archive_manifest(*deployment_, static_cast<std::uint8_t>(generation_));
+  KESTREL_RETURN_IF_ERROR(manifest);
+  if (const std::size_t count = deployment_->count_nodes(Role::kEngine) / kReplicaCount;
+      manifest->engine_count > count) {
+    return make_api_error(
+        kNotRetained,
+        "generation {} had {} engines, and only {} are configured to read its archive", generation_,
+        manifest->engine_count, count);
   }
-  if (generation_ != parent) {
-    return make_api_error(kNotRetained,
-                          "the firms of generation {} are unknown, so only the venue can export it",
-                          generation_);
-  }
-  std::vector<AccountId> surviving_ids;
-  for (const GenesisAccount& account : genesis_.accounts) {
-    if (std::ranges::binary_search(account_ids.value(), account.id)) {
-      surviving_ids.push_back(account.id);
-    }
-  }
-  std::ranges::sort(surviving_ids);
-  account_ids = std::move(surviving_ids);
+  manifest_ = std::move(*manifest);
   return {};
 }
 
@@ -290,6 +304,28 @@ ApiResult<std::string> OrderExport::admit_gap(const std::string& description) co
                           cursor_.day_number, description);
   }
   return description;
+}
+
+ApiResult<> OrderExport::append_generation_gaps() {
+  std::vector<std::string> descriptions;
+  const std::uint32_t first_day = manifest_ ? manifest_->first_day : genesis_.market.day_number;
+  if (generation_ > 0 && cursor_.day_number <= first_day) {
+    descriptions.push_back(fmt::format(
+        "generation {} began in day {}, and earlier events are only in the archive of theirs",
+        generation_, first_day));
+  }
+  if (manifest_ && manifest_->last_day == cursor_.day_number) {
+    const auto description = describe_late_breaks(call_, *manifest_);
+    KESTREL_RETURN_IF_ERROR(description);
+    if (*description) {
+      descriptions.push_back(**description);
+    }
+  }
+  for (const std::string& description : descriptions) {
+    KESTREL_RETURN_IF_ERROR(admit_gap(description));
+    formatter_->append_gap({}, description, rows_);
+  }
+  return {};
 }
 
 ApiResult<> OrderExport::skip_gap(std::size_t engine_index, RecordPage& page) {

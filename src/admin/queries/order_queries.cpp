@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "admin/queries/archive_description.h"
 #include "admin/queries/engine_record.h"
 #include "admin/queries/firm_members.h"
 #include "admin/queries/order_formatter.h"
@@ -59,7 +60,7 @@ void append_gaps(std::size_t engine_index, std::vector<RecordRange> ranges, Json
 }
 
 /// The replicas of an engine take turns, so that a shared archive gets one copy.
-ApiResult<bool> advance_archiving(Call& call, Json& result) {
+ApiResult<bool> advance_archiving(const ByteBuffer& manifest, Call& call, Json& result) {
   const auto deployment = call.get_cluster().load_current_deployment();
   bool is_complete = true;
   for (Json& engine : result["engines"]) {
@@ -72,8 +73,7 @@ ApiResult<bool> advance_archiving(Call& call, Json& result) {
                                  engine["log_index"], result["day_number"]};
     const auto page =
         EngineRecord{*deployment, engine["engine"]}.call_replica<RecordPage, AccountId>(
-            replica_index, kRecordArchivePath,
-            encode_record_body(request, std::vector<AccountId>{}));
+            replica_index, kRecordArchivePath, encode_record_body(request, manifest));
     if (!page) {
       return make_api_error(kArchiveFailed, "{}; repeat the command once that is resolved",
                             page.error().message);
@@ -319,7 +319,12 @@ ApiResult<Json> archive_record(Call& call) {
     KESTREL_RETURN_IF_ERROR(index);
     engines.push_back({{"engine", engines.size()}, {"log_index", *index}, {"replica_count", 0}});
   }
-  call.await_completion(advance_archiving);
+  auto manifest = make_archive_manifest(call).map(&ArchiveManifest::encode);
+  KESTREL_RETURN_IF_ERROR(manifest);
+  // A replica of 0.4.0 ignores the request's rows, but takes them for account ids.
+  manifest->resize((manifest->size() + sizeof(AccountId) - 1) / sizeof(AccountId) *
+                   sizeof(AccountId));
+  call.await_completion(std::bind_front(advance_archiving, std::move(*manifest)));
   return call.submit_batch({}, {}).map([&](Json result) {
     result.update(Json{{"duplicate", false}, {"day_number", *day_number}, {"engines", engines}});
     return result;

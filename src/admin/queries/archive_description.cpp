@@ -1,0 +1,116 @@
+#include "admin/queries/archive_description.h"
+
+#include "admin/queries/engine_record.h"
+#include "stream/trading_day.h"
+
+namespace kestrel::admin {
+
+ApiResult<ArchiveManifest> make_archive_manifest(Call& call) {
+  const auto copy = call.begin_read().and_then(
+      [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
+  KESTREL_RETURN_IF_ERROR(copy);
+  ArchiveManifest manifest;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    manifest = ArchiveManifest::create(call.get_cluster().get_genesis(), data.get_instruments(),
+                                       data.get_market_state().engine_count);
+    manifest.sequence = copy->first_sequence;
+    manifest.last_day = data.get_market_state().day_number;
+    for (const Firm& firm : data.get_risk_settings().get_firms()) {
+      manifest.firm_names.push_back(firm.name);
+    }
+  }));
+  for (const AccountLedger& ledger : copy->ledgers) {
+    manifest.accounts.push_back({ledger.account_id, ledger.firm_id});
+  }
+  return manifest;
+}
+
+ApiResult<ArchiveManifest> fetch_archive_manifest(const Deployment& deployment,
+                                                  std::uint8_t generation) {
+  const EngineRecord record{deployment, EngineId{}};  // Every engine's archive has a copy.
+  std::optional<Error> error;
+  std::string absence_cause;
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    const auto reply = record.call_replica<ManifestReply, char>(
+        index, fmt::format("{}?generation={}", kRecordManifestPath, generation));
+    if (!reply) {
+      error = reply.error();
+    } else if (reply->header.has_manifest) {
+      return ArchiveManifest::decode(std::as_bytes(std::span{reply->rows}));
+    } else {
+      absence_cause.assign(reply->rows.begin(), reply->rows.end());
+    }
+  }
+  return error ? make_api_error(kUnavailable, "{}", error->message)
+               : make_api_error(kNotRetained, "{}", absence_cause);
+}
+
+ApiResult<std::optional<std::string>> describe_late_breaks(Call& call,
+                                                           const ArchiveManifest& manifest) {
+  constexpr std::uint64_t kChunkEventCount = 4096;
+  const auto& last_sequences = call.get_cluster().get_genesis().previous_last_sequences;
+  const auto last =
+      std::ranges::find(last_sequences, get_generation(manifest.sequence), get_generation);
+  bool has_next_day = false;
+  bool has_break = false;
+  const auto visit_events = [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      has_next_day |= is_day_start(event);
+      has_break |= !has_next_day && event.type == EventType::kTradeBroken;
+    }
+  };
+  for (Sequence after = manifest.sequence;
+       last != last_sequences.end() && after < *last && !has_next_day;
+       after = after + kChunkEventCount) {
+    const auto result = call.get_reader().visit_range(
+        {after, std::min(after + kChunkEventCount, *last)}, visit_events);
+    if (!result && result.error().kind.http_status == kNotRetained.http_status) {
+      return "it was archived before the next day's start, and the trade journal no longer shows "
+             "whether a break followed";
+    }
+    KESTREL_RETURN_IF_ERROR(result);
+  }
+  if (has_break) {
+    return "a trade break followed its archiving";
+  }
+  return std::nullopt;
+}
+
+ApiResult<std::vector<AccountId>> select_archived_accounts(std::span<const AccountId> account_ids,
+                                                           const FirmName& firm_name,
+                                                           std::uint8_t generation,
+                                                           const ArchiveManifest& manifest,
+                                                           const Genesis& genesis) {
+  std::vector<AccountId> selected_ids;
+  if (is_parent_generation(genesis, generation)) {
+    for (const GenesisAccount& account : genesis.accounts) {
+      if (std::ranges::binary_search(account_ids, account.id)) {
+        selected_ids.push_back(account.id);
+      }
+    }
+  } else if (!manifest.is_complete()) {
+    return make_api_error(
+        kNotRetained,
+        "the archive of generation {} lacks its firms; the venue can export it by account",
+        generation);
+  } else {
+    for (const ArchiveManifest::Account& account : manifest.accounts) {
+      if (!std::ranges::binary_search(account_ids, account.id)) {
+        continue;
+      }
+      const std::size_t firm_index = to_underlying(account.firm_id);
+      if (firm_index >= manifest.firm_names.size() ||
+          manifest.firm_names[firm_index] != firm_name) {
+        return make_api_error(
+            kNotRetained,
+            "account {} was not this firm's in generation {}; export the others by account",
+            account.id, generation);
+      }
+      selected_ids.push_back(account.id);
+    }
+  }
+  std::ranges::sort(selected_ids);
+  return selected_ids;
+}
+
+}  // namespace kestrel::admin

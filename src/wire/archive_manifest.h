@@ -1,0 +1,77 @@
+#pragma once
+
+#include <vector>
+
+#include "core/reference_data.h"
+#include "core/serialization.h"
+
+namespace kestrel {
+
+/// GET with the parameter `generation`. The reply is a ManifestReply, and then the encoded manifest
+/// or the text of the cause.
+inline constexpr const char* kRecordManifestPath = "/internal/v1/record/manifest";
+
+struct ManifestReply {
+  Flag has_manifest = false;
+};
+
+/// What the export of a generation's archived days needs besides the engines' logs. A later
+/// generation can have other engines, and give its ids to other instruments and accounts.
+struct ArchiveManifest {
+  struct Account {
+    AccountId id{};
+    FirmId firm_id{};
+    std::uint16_t padding = 0;
+  };
+
+  /// `instruments` and `last_engine_count` are those of a later state of the generation.
+  [[nodiscard]] static ArchiveManifest create(const Genesis& genesis,
+                                              std::span<const Instrument> instruments,
+                                              std::uint8_t last_engine_count) {
+    return {.genesis_id = genesis.id,
+            .first_day = genesis.market.day_number,
+            .engine_count = last_engine_count,
+            .first_instruments = genesis.instruments,
+            .instruments = {instruments.begin(), instruments.end()}};
+  }
+
+  /// `bytes` start with the result of encode.
+  [[nodiscard]] static ArchiveManifest decode(Bytes bytes) {
+    ArchiveManifest manifest;
+    load_fields(bytes, manifest.genesis_id, manifest.sequence, manifest.last_day,
+                manifest.first_day, manifest.engine_count, manifest.first_instruments,
+                manifest.instruments, manifest.firm_names, manifest.accounts);
+    return manifest;
+  }
+  [[nodiscard]] ByteBuffer encode() const {
+    CheckpointWriter writer;
+    save_fields(writer, genesis_id, sequence, last_day, first_day, engine_count, first_instruments,
+                instruments, firm_names, accounts);
+    return writer.take_bytes();
+  }
+
+  /// Returns whether an admin node wrote it. Otherwise it is derived for an archive of 0.4.0, and
+  /// has no `sequence`, `last_day`, firms or accounts.
+  [[nodiscard]] bool is_complete() const { return !firm_names.empty(); }
+
+  std::uint64_t genesis_id = 0;
+  Sequence sequence{};          // The archive has every break through it.
+  std::uint32_t last_day = 0;   // The day at `sequence`.
+  std::uint32_t first_day = 0;  // In which the generation began.
+  std::uint32_t engine_count = 0;
+  std::vector<Instrument> first_instruments;  // Of the genesis, whose placement a replay uses.
+  std::vector<Instrument> instruments;        // Indexed by InstrumentId.
+  std::vector<FirmName> firm_names;           // Indexed by FirmId.
+  std::vector<Account> accounts;
+};
+
+/// Returns whether `genesis` derives directly from the state of `generation`.
+[[nodiscard]] inline bool is_parent_generation(const Genesis& genesis, unsigned generation) {
+  int parent = genesis.generation - 1;
+  while (parent > 0 && is_skipped_generation(genesis, static_cast<std::uint8_t>(parent))) {
+    --parent;
+  }
+  return static_cast<int>(generation) == parent;
+}
+
+}  // namespace kestrel
