@@ -72,6 +72,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The format revision of 0.4.0](format-revision.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Format 1 leaves the roles](migration.md)
+- [A failed read is neither corruption nor the end](read-errors.md)
 - [Appending to the journal without stalls](journal-append-path.md)
 - [A compact log, appended to a ring](log-ring.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)

@@ -10,6 +10,6 @@ Cause: The rebuild took a failed read for a hole, and accepted a reply that omit
 
 Fix: After a failed read, the file is replaced only if the replica supplies every missing event. A failed rebuild removes its partial file.
 
-Test: `test_scrub_keeps_an_unreadable_file_that_the_cluster_has_lost`.
+Test: `JournalScrubberTest.KeepsAnUnreadableFileWhoseEventsTheReplicaHasLost`.
 
 Cost: An unreadable block of the open file is repaired only once that file is closed.

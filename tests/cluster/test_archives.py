@@ -229,3 +229,16 @@ def test_full_record_loses_no_event_while_the_archive_has_room(start_archiving_c
         session.generate_trade_reports(8000)
         if min(cluster.fetch_metrics("engine-0", "record_dropped_files_total")) > 0:
             pytest.fail("every replica has dropped a file of the order record")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/ended_day_export_changes.md")
+def test_export_of_a_closed_day_is_final_or_says_that_it_is_not(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    match_number = execute_match(cluster)
+    desk.end_day()
+    result = desk.run_command("orders export")
+    desk.run_command("trades break", match_number, "--reason=error")
+    if desk.run_command("orders export").stdout != result.stdout and not result.stderr:
+        pytest.fail("a break has added rows to the export of a closed day")

@@ -165,3 +165,19 @@ def test_upgrade_from_0_3_1_keeps_the_last_price(stored_cluster):  # noqa: F811
     closing_price = desk.fetch_json("instrument status", SYMBOLS[0])["closing_price"]
     if parse_price(closing_price) != price:
         pytest.fail(f"the closing price is {closing_price}, not that of the last trade")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/timed_call_never_ends_in_new_generation.md")
+def test_volatility_call_ends_or_stays_one_in_a_new_generation(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.apply_action("market set-rules --volatility-bps 100")
+    for account_id, side in (10, "B"), (11, "S"):
+        open_session(cluster, account_id).enter_order(1, side=side, price=HIGH_PRICE)
+    wait_until(lambda: desk.fetch_json("instrument status", SYMBOLS[0])["volatility_call"])
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    status = desk.fetch_json("instrument status", SYMBOLS[0])
+    if status["phase"] == "call" and not status["volatility_call"]:
+        pytest.fail("the volatility call has become one that only an operator can end")

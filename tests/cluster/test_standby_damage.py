@@ -247,26 +247,6 @@ def test_standby_replaces_a_log_that_stays_unreadable(start_with_standby):
         RiskDesk(cluster).run_command("account withdraw 1 1")
 
 
-def test_scrub_keeps_an_unreadable_file_that_the_cluster_has_lost(start_with_standby,
-                                                                  promote_standby):
-    cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
-    desk = RiskDesk(cluster)
-    fill_copy(cluster, standby)
-    trades = desk.export_trades()
-    path = min(standby.directory.glob("sequencer/*.segment"))
-    cluster.run_command("down")
-    for replica_path in cluster.directory.glob(f"data/sequencer-?/{path.name}"):
-        replica_path.unlink()
-    cluster.start_nodes()
-    wait_until(lambda: len(list(cluster.directory.glob("data/sequencer-?/trades.lost"))) == 3
-               and "has lost" in desk.run_command("trades export", expected_exit_code=1).stderr,
-               "the loss to be known")
-    with fail_reads(standby, path):
-        count = standby.fetch_metric("standby_scrubs_total")
-        wait_until(lambda: standby.fetch_metric("standby_scrubs_total") >= count + 3, "scrubs")
-    assert RiskDesk(promote_standby(cluster, standby)[0]).export_trades() == trades
-
-
 def test_intact_copy_verifies_after_a_received_checkpoint(start_with_standby):
     cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
     standby.start_process()

@@ -6,7 +6,7 @@
 #include "admin/queries/order_queries.h"
 
 // The export merges the engines' events by time, then engine, then position. That order depends
-// only on the logs, so every export of an ended day has the same bytes.
+// only on the logs, so every export of an earlier day has the same bytes.
 
 namespace kestrel::admin {
 namespace {
