@@ -42,7 +42,7 @@ FeedReceiver::FeedReceiver(FeedTransport& transport, FeedListener& listener, Fee
       book_{options.keeps_levels},
       needs_snapshot_{options.uses_snapshots} {}
 
-void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Duration max_age) {
+void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Duration age) {
   const auto header = consume_value<MoldHeader>(packet);
   if (!header || header->session < session_) {
     return;
@@ -64,7 +64,7 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
     return;
   }
   hear_time_ = now;
-  min_hear_time_ = std::max(min_hear_time_, now - max_age);
+  arrival_time_ = std::max(arrival_time_, now - age);
   if (!is_reply) {
     live_time_ = now;
   }
@@ -253,7 +253,7 @@ void FeedReceiver::send_request(std::uint64_t first_number, std::uint16_t count)
 bool FeedReceiver::is_current(MonotonicTime now) const {
   const bool has_directory = next_number_ > 1 && !has_last_code(itch::SystemCode::kFirstMessage);
   return !needs_snapshot_ && next_number_ >= end_number_ && has_directory && !should_probe_ &&
-         !has_later_session_ && now < min_hear_time_ + kSilenceTimeout;
+         !has_later_session_ && now < arrival_time_ + kSilenceTimeout;
 }
 
 bool FeedReceiver::has_last_code(itch::SystemCode code) const {

@@ -48,8 +48,8 @@ class FeedReceiver {
   FeedReceiver(FeedTransport& transport, FeedListener& listener, FeedOptions options);
 
   /// `is_reply` is false for a packet from the feed's destination. Ignores a malformed one.
-  /// `max_age` is the longest that it can have waited in its socket.
-  void on_packet(Bytes packet, bool is_reply, MonotonicTime now, Duration max_age = {});
+  /// `age` is how long it has waited in its socket.
+  void on_packet(Bytes packet, bool is_reply, MonotonicTime now, Duration age = {});
   void on_snapshot_data(Bytes bytes, MonotonicTime now);
   void on_snapshot_closed(MonotonicTime now);
   /// Call it after each batch of input, and at get_deadline.
@@ -106,7 +106,7 @@ class FeedReceiver {
   MonotonicTime retry_time_;                // Of the request or the snapshot.
   MonotonicTime progress_time_;             // When a gap last opened or shrank.
   MonotonicTime hear_time_;                 // Of the last packet that was not behind the book.
-  MonotonicTime min_hear_time_;             // That packet arrived no earlier.
+  MonotonicTime arrival_time_;              // When that packet reached its socket.
   std::optional<MonotonicTime> live_time_;  // Of the last one that was no reply.
 };
 

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "client/client_socket.h"
 
@@ -24,9 +25,25 @@ bool set_option(const FileDescriptor& socket, int level, int option, const auto&
   return ::setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
 }
 
+/// As recv, for a socket with SO_TIMESTAMPNS.
+ssize_t receive_packet(int socket, MutableBytes buffer, WallTime& arrival_time) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket, &message, 0);
+  timespec time{};
+  std::memcpy(&time, control.data() + CMSG_LEN(0), sizeof(time));
+  arrival_time = WallTime{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec}};
+  return size;
+}
+
 Result<FileDescriptor> open_udp_socket() {
   FileDescriptor socket{::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  if (!socket.is_open() || !set_option(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes)) {
+  if (!socket.is_open() || !set_option(socket, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes) ||
+      !set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1)) {
     return make_errno_error("cannot open a UDP socket");
   }
   return socket;
@@ -95,17 +112,17 @@ class MarketDataClient::Feed final : public FeedTransport {
   }
 
   void read_input(std::span<const pollfd> entries, MutableBytes buffer, MonotonicTime now) {
+    const WallTime wall_time = std::chrono::system_clock::now();
     for (const bool is_reply : {false, true}) {
       const pollfd& entry = entries[is_reply ? 1 : 0];
-      MonotonicTime& empty_time = empty_times_[is_reply ? 1 : 0];
-      for (int count = 0; count < kMaxReadCount; ++count) {
-        const ssize_t size =
-            entry.revents == 0 ? -1 : ::recv(entry.fd, buffer.data(), buffer.size(), 0);
+      for (int count = 0; entry.revents != 0 && count < kMaxReadCount; ++count) {
+        WallTime arrival_time;
+        const ssize_t size = receive_packet(entry.fd, buffer, arrival_time);
         if (size < 0) {
-          empty_time = now;
           break;
         }
-        receiver_.on_packet(buffer.first(size), is_reply, now, now - empty_time);
+        receiver_.on_packet(buffer.first(size), is_reply, now,
+                            std::max(wall_time - arrival_time, Duration{}));
       }
     }
     for (int count = 0;
@@ -137,9 +154,6 @@ class MarketDataClient::Feed final : public FeedTransport {
   Addresses request_addresses_;
   std::size_t snapshot_address_count_;
   ClientSocket snapshot_socket_;
-  // When the live and the request socket last had no input.
-  std::array<MonotonicTime, 2> empty_times_{std::chrono::steady_clock::now(),
-                                            std::chrono::steady_clock::now()};
   bool has_snapshot_ = false;
   ByteBuffer unsent_login_;
   FeedReceiver receiver_;

@@ -115,7 +115,7 @@ class FeedReceiver:
         self._requested_end = 0  # 0 unless a request is outstanding.
         self._should_probe = True  # The feed's end is unknown.
         self._retry_time = self._progress_time = self._hear_time = self._live_time = -math.inf
-        self._min_hear_time = -math.inf  # That packet arrived no earlier.
+        self._arrival_time = -math.inf  # When the packet of `_hear_time` reached its socket.
         self._has_later_session = False  # The end of this one must be delivered first.
         self._has_caught_up = False  # Since the last snapshot.
 
@@ -124,10 +124,10 @@ class FeedReceiver:
         has_directory = self.next_number > 1 and self.book.system_code != "O"
         return (not self._needs_snapshot and self.next_number >= self._end_number
                 and has_directory and not self._should_probe and not self._has_later_session
-                and now < self._min_hear_time + SILENCE_TIMEOUT)
+                and now < self._arrival_time + SILENCE_TIMEOUT)
 
-    def on_packet(self, packet: bytes, is_reply: bool, now: float, max_age: float = 0) -> None:
-        """`max_age` is the longest that the packet can have waited in its socket."""
+    def on_packet(self, packet: bytes, is_reply: bool, now: float, age: float = 0) -> None:
+        """`age` is how long the packet has waited in its socket."""
         if len(packet) < MOLD_HEADER.size:
             return
         name, first_number, count = MOLD_HEADER.unpack_from(packet)
@@ -145,7 +145,7 @@ class FeedReceiver:
         if end_number < self.next_number:
             return
         self._hear_time = now
-        self._min_hear_time = max(self._min_hear_time, now - max_age)
+        self._arrival_time = max(self._arrival_time, now - age)
         if not is_reply:
             self._live_time = now
         if self.next_number >= self._end_number:

@@ -4,6 +4,7 @@ import contextlib
 import ipaddress
 import select
 import socket
+import struct
 import time
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -19,12 +20,15 @@ _MAX_READ_COUNT = 4096  # Of one socket in one poll.
 _MAX_SNAPSHOT_READ_COUNT = 16
 _MAX_PACKET_SIZE = 1 << 16
 _IP_MULTICAST_ALL = 49
+_SO_TIMESTAMPNS = 35
+_TIMESPEC = struct.Struct("ll")
 
 
 def _open_udp_socket() -> socket.socket:
     udp_socket = socket.socket(type=socket.SOCK_DGRAM)
     udp_socket.setblocking(False)
     udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
+    udp_socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
     return udp_socket
 
 
@@ -51,8 +55,6 @@ class _Feed:
         self._live_socket = resources.enter_context(_open_udp_socket())
         self._request_socket = resources.enter_context(_open_udp_socket())
         self._snapshot: Connection | None = None
-        self._empty_times = dict.fromkeys([self._live_socket, self._request_socket],
-                                          time.monotonic())  # When each last had no input.
         resources.callback(self.close_snapshot)
         if destinations := row.get("destinations"):
             _bind_destination(self._live_socket, destinations[0], row["interface_address"])
@@ -82,14 +84,14 @@ class _Feed:
 
     def read_input(self) -> None:
         now = time.monotonic()
-        for udp_socket, empty_time in self._empty_times.items():
-            try:
+        wall_time = time.time()
+        for udp_socket in (self._live_socket, self._request_socket):
+            with contextlib.suppress(BlockingIOError):
                 for _ in range(_MAX_READ_COUNT):
-                    self.receiver.on_packet(udp_socket.recv(_MAX_PACKET_SIZE),
-                                            udp_socket is self._request_socket, now,
-                                            now - empty_time)
-            except BlockingIOError:
-                self._empty_times[udp_socket] = now
+                    packet, controls = udp_socket.recvmsg(_MAX_PACKET_SIZE, 64)[:2]
+                    seconds, nanoseconds = _TIMESPEC.unpack(controls[0][2])
+                    self.receiver.on_packet(packet, udp_socket is self._request_socket, now,
+                                            max(0, wall_time - seconds - nanoseconds / 1e9))
         if self._snapshot:
             self._snapshot.flush()
             try:

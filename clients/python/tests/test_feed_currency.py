@@ -87,11 +87,24 @@ def test_input_that_waited_in_the_socket_does_not_make_the_book_current(subscrib
     client, send_reply = subscriber
     send_reply(1, make_message(1))
     send_reply(2)
-    read_clock = time.monotonic
-    monkeypatch.setattr(time, "monotonic", lambda: read_clock() + 10)
-    assert client.poll_events(60) and not client.is_current()
+    with monkeypatch.context() as patch:
+        advance_clock(patch, "time")
+        assert client.poll_events(60) and not client.is_current()
     send_reply(2)
     client.wait_until_current(60)
+
+
+def test_recent_input_makes_the_book_current_after_a_long_pause(subscriber, monkeypatch):
+    client, send_reply = subscriber
+    advance_clock(monkeypatch, "monotonic")
+    send_reply(1, make_message(1))
+    send_reply(2)
+    client.wait_until_current(60)
+
+
+def advance_clock(monkeypatch, name):
+    read_clock = getattr(time, name)
+    monkeypatch.setattr(time, name, lambda: read_clock() + 10)
 
 
 def test_interrupt_does_not_split_a_change_of_the_book(subscriber, monkeypatch):

@@ -129,7 +129,7 @@ TEST_F(FeedReceiverTest, RecoversFromAContradictionAndFromAPacketOfAFalseSession
   EXPECT_TRUE(receiver_.is_current(now_));
 }
 
-TEST_F(FeedReceiverTest, PacketThatMayHaveWaitedInItsSocketDoesNotMakeTheBookCurrent) {
+TEST_F(FeedReceiverTest, PacketThatHasWaitedInItsSocketDoesNotMakeTheBookCurrent) {
   now_ += 10s;
   const MoldHeader heartbeat{get_session(1), 2};
   receiver_.on_packet(to_bytes(heartbeat), false, now_, 3s);
