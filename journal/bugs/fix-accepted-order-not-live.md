@@ -5,7 +5,8 @@ Status: open
 Found by: a model tester.
 
 Symptom: Orders that the drop copy showed as New and Expired got Rejected with `not_live_after_reconnect` in their
-session. No quantity is wrong.
+session. Likewise, a session does not learn of an unanswered replace whose order then closes, and shows as Expired an
+order that the desk canceled while it was away. No execution is missing.
 
 Cause: A gateway restates only open orders and executions. The adapter has no operator's token, so it cannot read the
 order record.

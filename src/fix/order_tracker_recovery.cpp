@@ -419,8 +419,9 @@ void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavaila
     reject_order(order, {OrderRejectCode::kOther, kNotLive});
   } else if (const CancelState state = find_cancel_state(order);
              has_day_ended(order) && state != CancelState::kConfirmed) {
-    close_order(order,
-                state == CancelState::kUnknown ? OrderStatus::kDoneForDay : OrderStatus::kExpired,
+    const bool may_be_canceled =
+        state == CancelState::kUnknown || store_.has_cancel_on_disconnect();
+    close_order(order, may_be_canceled ? OrderStatus::kDoneForDay : OrderStatus::kExpired,
                 kNotLive);
   } else if (state != CancelState::kIneffective && order.has_pending_reduction() &&
              order.executed_quantity >= order.new_terms.quantity) {

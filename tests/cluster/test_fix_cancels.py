@@ -143,6 +143,16 @@ def test_cancel_before_the_day_ends_is_reported_only_if_it_was_confirmed(fix_ada
         connection.expect_message(MsgType=9, ClOrdID="cancel")
 
 
+def test_order_that_a_disconnect_may_have_canceled_is_not_expired(fix_adapter, desk):
+    desk.apply_action("login update U00001 --cancel-on-disconnect true")
+    connection = log_on(fix_adapter)
+    connection.enter_order("order")
+    connection.log_out()
+    wait_until(lambda: any(row["event"] == "canceled" for row in desk.export_orders()))
+    desk.end_day()
+    log_on(fix_adapter, connection.next_number).expect_message(ClOrdID="order", ExecType=3)
+
+
 @pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
                    strict=True, raises=pytest.fail.Exception)
 def test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected(fix_adapter, cluster,
