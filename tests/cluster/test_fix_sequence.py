@@ -12,9 +12,9 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
-                         make_mass_cancel, make_order, make_status_request, pause_adapter,
-                         sell_single_shares)
+from support.fix import (RawConnection, check_fields, format_time, log_on, log_on_with_reset,
+                         make_cancel, make_mass_cancel, make_order, make_status_request,
+                         pause_adapter, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import sleep_until, wait_until
@@ -108,10 +108,13 @@ def test_held_input_above_the_limit_is_delayed_and_not_refused(fix_adapter):
         for index in range(order_count):
             connection.send_message(make_order(index, Text="x" * 3800))
 
+    connection.is_answering = False  # An answer would race the thread for a MsgSeqNum.
     thread = threading.Thread(target=send_orders)
     thread.start()
+    reports = (message for message in iter(connection.receive_message, None)
+               if message["MsgType"] != "1")
     for index in range(order_count):
-        connection.expect_message(ClOrdID=index, Text="unavailable")
+        check_fields(next(reports), dict(ClOrdID=index, Text="unavailable"))
     thread.join()
 
 

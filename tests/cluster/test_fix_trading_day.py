@@ -692,13 +692,17 @@ def test_delayed_resends_from_before_a_roll_are_rejected(fix_adapter, cluster, i
     sleep_until(time.monotonic() + delay_seconds)
     resend = dict(PossResend="Y", SendingTime=sending_time)
     duplicate = dict(PossDupFlag="Y", SendingTime=sending_time, OrigSendingTime=old_time)
-    for header in [resend, duplicate]:
-        connection.send_message(header | make_order(f"old{len(header)}", TransactTime=old_time))
-        connection.expect_message(ExecType=8, OrdRejReason=8)
-    connection.send_message(resend | make_cancel("c", "reused", TransactTime=old_time))
-    connection.expect_message(MsgType=9, CxlRejReason=99)
-    connection.send_message(resend | make_order("today", TransactTime=sending_time))
-    connection.expect_message(ExecType=0)
+    # A delayed message cannot follow the answer to a TestRequest that was sent during its delay.
+    connection.is_answering = False
+    for request, expected_fields in [
+            (resend | make_order("old", TransactTime=old_time), dict(ExecType=8, OrdRejReason=8)),
+            (duplicate | make_order("duplicate", TransactTime=old_time),
+             dict(ExecType=8, OrdRejReason=8)),
+            (resend | make_cancel("c", "reused", TransactTime=old_time),
+             dict(MsgType=9, CxlRejReason=99)),
+            (resend | make_order("today", TransactTime=sending_time), dict(ExecType=0))]:
+        connection.send_message(request)
+        check_fields(connection.skip_to_message(ClOrdID=request["ClOrdID"]), expected_fields)
 
 
 def test_order_that_waits_behind_a_gap_does_not_enter_the_next_day(fix_adapter, cluster):
