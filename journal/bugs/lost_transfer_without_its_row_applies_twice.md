@@ -1,6 +1,6 @@
 # lost_transfer_without_its_row_applies_twice: A firm's lost transfer applied twice if its audit row was absent
 
-Status: fixed
+Status: partly fixed
 
 Found by: a model tester.
 
@@ -17,4 +17,4 @@ Test: `test_lost_transfer_applies_once_if_its_audit_row_arrives_late` and
 
 Cost: Such a transfer takes one more commit, and a firm's needs an account service. Two transfers that the venue and a
 firm give the same id, account and amount count as one. Without the row, the venue's repeat after the firm's retry still
-applies again.
+applies again; `test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore` is the expected failure.

@@ -256,6 +256,19 @@ def test_firms_transfer_applies_once_after_a_restore_without_its_row(cluster, de
     operator.expect_refusal("unknown_account", command)
 
 
+@pytest.mark.xfail(reason="lost_transfer_without_its_row_applies_twice",
+                   raises=pytest.fail.Exception, strict=True)
+def test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore(cluster, desk, tmp_path):
+    operator = create_firm_operator(desk)
+    command = "account withdraw 1 100 --request-id wire-1"
+    cluster.run_command("backup", tmp_path / "backup")
+    operator.run_command(command)
+    restore_backup(cluster, tmp_path / "backup")
+    operator.run_command(command)
+    if not desk.fetch_json(command)["duplicate"]:
+        pytest.fail("the withdrawal has applied twice")
+
+
 @pytest.mark.xfail(reason="repeated_firm_kill_becomes_the_venues", raises=pytest.fail.Exception,
                    strict=True)
 def test_firm_can_end_its_kill_that_the_venue_has_repeated(cluster, desk, tmp_path):
