@@ -57,6 +57,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 ## Replication and channels
 
+- [Controls under slow disks and imports](controls-under-slow-disks.md)
 - [Replication with an unsynced journal](replication-protocol.md)
 - [A replica that lacks CPU time loses its role](starved-replicas.md)
 - [Who leads, who responds, and whose clock counts](replica-roles.md)

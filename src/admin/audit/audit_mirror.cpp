@@ -350,7 +350,7 @@ Result<> AuditMirror::assess_local_disk() {
     result = make_error("this node's disk has stalled for over {} s", kStallTimeout / 1s);
   }
   if (!result && failure_gauge_.get_value() == 0) {
-    spdlog::error("refusing all actions but the kill switch: {}", result.error().message);
+    spdlog::error("refusing all actions but kills and controls: {}", result.error().message);
   }
   failure_gauge_.set(result ? 0 : 1);
   return result;
