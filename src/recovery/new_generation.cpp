@@ -336,7 +336,8 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
   KESTREL_RETURN_IF_ERROR(state);
   if (state->next_genesis.engine_count > deployment.cluster.engine_count) {
     return make_error(
-        "the config has {} engines, but the market has {}; restore the removed engines",
+        "the config has {} engines, but the market has {}; restore the removed engines. A standby "
+        "needs the cluster's cluster.toml, or `kestrel cluster add-engine`",
         deployment.cluster.engine_count, state->next_genesis.engine_count);
   }
   const unsigned next_generation =

@@ -233,12 +233,6 @@ Result<BackupSummary> fill_cluster_directory(const Deployment& standby, const Ge
                    std::max(options.min_generation, highest_generation->value_or(0) + 1));
   KESTREL_RETURN_IF_ERROR(plan);
   const Genesis& next_genesis = plan->state.next_genesis;
-  if (next_genesis.engine_count > standby.cluster.engine_count) {
-    return make_error(
-        "the cluster had {} engines, but {} has {}; replace that file with the cluster's, or run "
-        "`kestrel cluster add-engine` on it, and repeat the promotion",
-        next_genesis.engine_count, standby.config_path.string(), standby.cluster.engine_count);
-  }
   const Result<> completeness =
       check_state_is_complete(*plan, standby_directory, *highest_generation);
   const fs::path audit_directory = options.directory / kStagedAuditName;

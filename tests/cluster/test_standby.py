@@ -361,7 +361,7 @@ def test_engine_that_the_standby_config_lacks_is_reported(start_with_standby, pr
         assert "cluster.toml has 2 engines, not 3" in result.stderr
     standby.wait_until_current()
     cluster.run_command("down", "--force")
-    assert "the cluster had 3 engines" in run_local_promotion(standby, expected_exit_code=1)
+    assert "but the market has 3" in run_local_promotion(standby, expected_exit_code=1)
     run_kestrel("cluster", "add-engine", standby.directory, *add_engine_options)
     _, statement = promote_standby(cluster, standby)
     assert len(statement.void_match_ranges) == 3
