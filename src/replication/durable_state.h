@@ -66,6 +66,7 @@ class DurableState {
   [[nodiscard]] std::uint64_t get_voter_view() const { return record_.voter_view; }
   [[nodiscard]] Integrity get_integrity() const { return integrity_; }
   [[nodiscard]] bool is_voter() const { return integrity_ == Integrity::kIntact; }
+  [[nodiscard]] bool has_loaded_file() const { return loaded_file_.has_value(); }
   [[nodiscard]] bool has_lost_data() const {
     return integrity_ == Integrity::kDamaged || integrity_ == Integrity::kEmpty;
   }

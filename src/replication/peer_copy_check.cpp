@@ -1,5 +1,7 @@
 #include "replication/peer_copy_check.h"
 
+#include <algorithm>
+
 #include "replication/restart_rule.h"
 
 namespace kestrel::replication {
@@ -32,7 +34,12 @@ bool PeerCopyCheck::can_discard_unreadable_data() const {
     }
     statuses[peer_index] = *statuses_[peer_index];
   }
-  return check_group_restart(statuses).has_value();
+  // Nothing commits until all three have left view 0. An empty disk proves nothing about that.
+  const bool is_new_group =
+      std::ranges::max(statuses, {}, &Status::view).view == 0 &&
+      (state_.has_loaded_file() || !log_.has_corruption() ||
+       std::ranges::count(statuses, Integrity::kEmpty, &Status::integrity) < kReplicaCount);
+  return is_new_group || check_group_restart(statuses).has_value();
 }
 
 Status PeerCopyCheck::make_status() const {

@@ -24,6 +24,7 @@ class ReplicatedLog {
   /// Verifies the entries after `checkpoint`, which may be null. Blocks, writes nothing, and may be
   /// repeated until accept_scan.
   [[nodiscard]] Result<> scan(const CheckpointImage* checkpoint);
+  [[nodiscard]] bool has_corruption() const { return corruption_.has_value(); }
   /// Makes the last scan final: what it did not find counts as lost.
   void accept_scan();
   /// Records the result, and only then removes invalid entries. Blocks. May be repeated.

@@ -108,6 +108,30 @@ TEST(IoErrorTest, TwoReplicasWithBadSectorsRecoverFromTheLeader) {
   EXPECT_TRUE(group.run_until_healthy(3s));
 }
 
+TEST(IoErrorTest, NewGroupStartsAlthoughOneReplicaHasABadSector) {
+  for (const char* name : {"replica.state", "log-00000000000000000001.entries"}) {
+    SimulatedGroup group{Durability::kFsync};
+    group.start_replica(0);
+    group.run_for(10ms);
+    group.cut_power(0);
+    group.hosts[0].disk.add_bad_sector(name, 0);
+    group.start_missing_replicas();
+    EXPECT_TRUE(group.run_until_healthy(3s)) << name;
+  }
+}
+
+TEST(IoErrorTest, UnreadableOnlyCopyIsKeptBesideTwoEmptyDisks) {
+  SharedDiskGroup group;
+  group.stop_replicas(StopKind::kPowerLoss);
+  const MemoryDisk::Image image = group.hosts[0].disk.copy_image();
+  group.replace_host(1);
+  group.replace_host(2);
+  group.hosts[0].disk.set_read_failure(true);
+  group.start_missing_replicas();
+  group.run_for(3s);
+  EXPECT_TRUE(group.hosts[0].disk.copy_image() == image);
+}
+
 /// The calls are those of a start, and of the first appends.
 TEST(IoErrorTest, NoFailedCallLosesACommit) {
   constexpr std::size_t kCallCount = 90;
