@@ -13,9 +13,10 @@ from support.session import LARGE_ACCOUNT_IDS, open_session
 from support.sites import run_ip_commands
 from support.waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
-INTERFACE_ADDRESS = "192.0.2.1"
+INTERFACE_ADDRESS = "198.51.100.1"  # Outside the network of SiteNetwork.
 GROUP_ADDRESS = "239.1.2.3"
 PORT = 30000
+IPV4_PROTOCOL = 0x0800
 ORDER_COUNT = 100
 
 
@@ -48,7 +49,7 @@ def enter_order(session):
 
 def test_destination_without_an_arp_reply_does_not_silence_the_others(start_feed):
     run_ip_commands("ntable change name arp_cache dev feed0 retrans 600000")
-    cluster = start_feed("192.0.2.3", INTERFACE_ADDRESS)
+    cluster = start_feed("198.51.100.3", INTERFACE_ADDRESS)
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
 
     def has_full_socket():
@@ -73,10 +74,12 @@ def test_multicast_resumes_on_a_recreated_interface(start_feed):
     start_feed(GROUP_ADDRESS)
     run_ip_commands("link delete feed0")
     create_interface()
-    with open_subscriber(GROUP_ADDRESS) as subscriber:
-        subscriber.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP,
-                              socket.inet_aton(GROUP_ADDRESS) + socket.inet_aton(INTERFACE_ADDRESS))
-        assert len(subscriber.recv(2000)) >= MOLD_HEADER.size
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:  # The subscribers' end.
+        link.bind(("feed1", IPV4_PROTOCOL))
+        link.settimeout(TIMEOUT_SECONDS)
+        deadline = Deadline("a feed packet")
+        while link.recv(2000)[16:20] != socket.inet_aton(GROUP_ADDRESS):
+            deadline.check()
 
 
 def test_backup_that_hears_its_leader_late_does_not_tell_the_end(start_exchange):
