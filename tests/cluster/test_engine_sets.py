@@ -111,8 +111,9 @@ def test_live_session_loses_an_engine_at_the_open_and_regains_it_at_once(cluster
     buy_shares(cluster, session, 700, SYMBOLS[1])
     order_id = session.enter_order(5, symbol=SYMBOLS[1])
     roll_day(desk)
-    session.expect_report(Canceled, order_id=order_id)
-    session.expect_report(SystemEvent, code="E")
+    # The engine's answer and the stream's event arrive in either order.
+    reports = {type(report): report for report in (session.receive_report() for _ in range(2))}
+    assert (reports[Canceled].order_id, reports[SystemEvent].code) == (order_id, "E")
     session.expect_report(SystemEvent, code="S")
     session.expect_order_reject(RejectReason.ENGINE_NOT_ALLOWED, symbol=SYMBOLS[1])
     session.enter_order(100)
