@@ -12,6 +12,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
 - [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
 - [drop_copy_stops_at_open_with_engine_down](drop_copy_stops_at_open_with_engine_down.md): An engine that is down at the open stops the drop copy of every other engine
 - [ended_day_export_changes](ended_day_export_changes.md): Two order exports of one closed day differ
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
