@@ -35,6 +35,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [rejects_list_claims_to_be_complete](rejects_list_claims_to_be_complete.md): `orders rejects` lacks an engine's reject, yet claims to be complete
 - [remote_subscriber_cannot_join_feed](remote_subscriber_cannot_join_feed.md): A subscriber on another host cannot open the multicast feed from `market feeds --json`
 - [repeated_firm_kill_becomes_the_venues](repeated_firm_kill_becomes_the_venues.md): A firm cannot end its own kill once the venue has repeated it
+- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stays `failed` after a transient read error of its log
 - [request-id-capacity](request-id-capacity.md): After 4 million chosen request ids, every further one but a kill's is refused
 - [request-id-is-secret](request-id-is-secret.md): The repeat of a request id returns its password or token
 - [seed-153810](seed-153810.md): a link that breaks just after a slow period is relayed late

@@ -495,7 +495,8 @@ def test_sign_out_stops_the_retries_and_keeps_their_status(cluster, console):
     cluster.start_nodes()
     wait_until(lambda: console.browser.execute_script("return window.hasEnded"), "the last retry")
     assert RiskDesk(cluster).fetch_audit_records() == []
-    console.wait_for_text("#action-result", "Withdraw from account 3: outcome unknown")
+    console.wait_for_text("#caller", "admin token")  # Only its own operator sees a status.
+    assert "Withdraw from account 3: outcome unknown" in console.read_text("#action-result")
 
 
 def test_late_repeat_does_not_move_an_action_above_a_later_one(cluster, console):

@@ -694,6 +694,8 @@ def test_delayed_resends_from_before_a_roll_are_rejected(fix_adapter, cluster, i
     duplicate = dict(PossDupFlag="Y", SendingTime=sending_time, OrigSendingTime=old_time)
     # A delayed message cannot follow the answer to a TestRequest that was sent during its delay.
     connection.is_answering = False
+    reports = (message for message in iter(connection.receive_message, None)
+               if message["MsgType"] != "1")
     for request, expected_fields in [
             (resend | make_order("old", TransactTime=old_time), dict(ExecType=8, OrdRejReason=8)),
             (duplicate | make_order("duplicate", TransactTime=old_time),
@@ -702,7 +704,7 @@ def test_delayed_resends_from_before_a_roll_are_rejected(fix_adapter, cluster, i
              dict(MsgType=9, CxlRejReason=99)),
             (resend | make_order("today", TransactTime=sending_time), dict(ExecType=0))]:
         connection.send_message(request)
-        check_fields(connection.skip_to_message(ClOrdID=request["ClOrdID"]), expected_fields)
+        check_fields(next(reports), expected_fields | dict(ClOrdID=request["ClOrdID"]))
 
 
 def test_order_that_waits_behind_a_gap_does_not_enter_the_next_day(fix_adapter, cluster):

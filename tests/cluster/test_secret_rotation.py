@@ -96,6 +96,8 @@ def test_restore_brings_back_no_retired_secret(cluster, tmp_path, name):
     statuses = [cluster.nodes["admin-0"].send_request("GET", "/stalls", token=token)[0]
                 for token in [*retired_tokens, cluster.node_token, cluster.admin_token]]
     assert statuses == [401, 401, 200, 200]
+    assert cluster.nodes["admin-0"].send_request("GET", "/api/v1/day/show",
+                                                 token=retired_tokens[1])[0] == 401
 
 
 def test_step_is_refused_out_of_order_or_before_every_node_has_the_last(cluster):

@@ -340,8 +340,9 @@ def test_promotion_restores_no_retired_admin_token(start_with_standby, promote_s
     operator = RiskDesk(cluster).create_operator("auditor", "viewer")
     standby.wait_until_current()
     promoted_cluster, _ = promote_standby(cluster, standby)
-    resume_market(promoted_cluster)
     admin_node = promoted_cluster.nodes["admin-0"]
+    assert admin_node.send_request("GET", "/api/v1/day/show", token=retired_token)[0] == 401
+    resume_market(promoted_cluster)
     statuses = [admin_node.send_request("GET", "/api/v1/day/show", token=token)[0]
                 for token in (retired_token, operator.token, promoted_cluster.admin_token)]
     assert statuses == [401, 200, 200]

@@ -196,7 +196,10 @@ def test_break_completes_once_its_engine_returns(cluster, desk):
     assert len(desk.export_trades()) == 4
 
 
-def test_library_gets_each_break_once_through_an_absence_and_a_kill(cluster, desk):
+@pytest.mark.parametrize("rule_version", [3, 4])
+def test_library_gets_each_break_once_through_an_absence_and_a_kill(start_exchange, rule_version):
+    cluster = start_exchange(f"max_rule_version={rule_version}")
+    desk = RiskDesk(cluster)
     seller = open_session(cluster, 2, 1)
     with connect_client(cluster) as client:
         client.enter_order(SYMBOLS[0], "B", 3, PRICE)
@@ -218,7 +221,7 @@ def test_library_gets_each_break_once_through_an_absence_and_a_kill(cluster, des
         expect_break(matches[1], True)
         desk.apply_action("account kill 1")
         break_trade(desk, matches[2])
-        expect_break(matches[2], False)
+        expect_break(matches[2], rule_version == 3)
         client.wait_until_ready(TIMEOUT_SECONDS)
         client.query_balance()
         assert client.wait_for_event(AccountQueryResponse, TIMEOUT_SECONDS).filled == 0

@@ -33,6 +33,10 @@ class CommitObserver {
   /// A replica that has applied a kill must have its audit row, until that is released.
   void observe_kill_audit_rows(const AdminProcessor& processor) const;
 
+  void set_trading_blocked(bool is_blocked) { is_trading_blocked_ = is_blocked; }
+  /// As of the last step of a sequencer leader. See BlockageDetector.
+  [[nodiscard]] bool is_trading_blocked() const { return is_trading_blocked_; }
+
  private:
   struct Group {
     std::vector<std::uint64_t> entry_hashes;  // Of the committed entries from index 1.
@@ -51,6 +55,7 @@ class CommitObserver {
   std::deque<ModelEngine> engines_;  // An element refers to its own members.
   std::deque<AuctionPacer> pacers_;  // By engine; empty in a run without auctions.
   std::vector<Group> groups_;        // The engines, then the sequencer.
+  bool is_trading_blocked_ = false;
 };
 
 }  // namespace kestrel::simulation

@@ -10,6 +10,8 @@ namespace kestrel::simulation {
 namespace {
 
 constexpr Duration kStepTimeout = 20s;
+/// The longest time for which BlockageDetector stops trading after the cause has ended.
+constexpr Duration kResumeTimeout = 1s;
 
 class LivenessCheck {
  public:
@@ -114,8 +116,20 @@ class LivenessCheck {
     cluster_.admin.submit_transfer(EventType::kDeposit, cluster_.truth.accounts.begin()->first, 1);
     KESTREL_RETURN_IF_ERROR(
         wait_until("reach the sequencer", [this] { return cluster_.admin.check_all_answered(); }));
+    KESTREL_RETURN_IF_ERROR(wait_for_trading());
     scheduler_.run_for(cluster_.environment.scenario.config.channel.heartbeat_interval +
                        4 * kProbeInterval);
+    return {};
+  }
+
+  Result<> wait_for_trading() {
+    const Duration deadline = scheduler_.get_time() + kResumeTimeout;
+    while (cluster_.observer.is_trading_blocked()) {
+      if (scheduler_.get_time() > deadline) {
+        return make_error("trading is blocked {} s after a commit", kResumeTimeout / 1s);
+      }
+      scheduler_.run_for(3ms);
+    }
     return {};
   }
 

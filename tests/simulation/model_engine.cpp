@@ -44,7 +44,7 @@ void ModelEngine::on_message(NodeId peer, Bytes message, const AuctionProgress& 
   if (event.type == EventType::kTradingAction &&
       event.get_body<TradingAction>().kind == TradingAction::Kind::kUncross) {
     apply_message(peer, message);
-    return follow_auctions(progress, /*is_reduction=*/false);
+    return on_timer(progress);
   }
   follow_auctions(progress, event.type != EventType::kTradingAction &&
                                 event.type != EventType::kInstrumentChanged &&
@@ -57,6 +57,9 @@ void ModelEngine::on_timer(const AuctionProgress& progress) {
   truth_.environment.checks.require(progress.has_due_work || !phases_.has_due_auction(),
                                     Check::kLiveness, "engine {} has no timer for a due auction",
                                     engine_id_);
+  truth_.environment.checks.require(
+      truth_.environment.scenario.has_long_auctions || !phases_.has_due_auction(), Check::kLiveness,
+      "a small auction of engine {} outlasts its log entry", engine_id_);
 }
 
 void ModelEngine::apply_message(NodeId peer, Bytes message) {

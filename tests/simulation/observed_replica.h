@@ -43,6 +43,9 @@ class ObservedReplica final : public Node {
     observer_.observe_log(node_id_, node_.get_replica().get_log(), cursor_);
     if constexpr (requires { node_.get_stream_server(); }) {
       observer_.observe_stream(node_.get_stream_server(), disk_, cursor_);
+      if (node_.get_replica().is_leader()) {
+        observer_.set_trading_blocked(node_.get_replica().is_blocked());
+      }
       if (const std::uint64_t index = node_.get_replica().get_applied_index();
           std::exchange(observed_index_, index) != index) {
         observer_.observe_kill_audit_rows(node_.get_sequencer().get_admin_processor());
