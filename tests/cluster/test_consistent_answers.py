@@ -186,6 +186,20 @@ def test_prices_list_a_moved_symbol_once(cluster, desk):
     assert symbols == sorted(set(symbols)) and "SYM000" in symbols
 
 
+def test_prices_list_a_symbol_once_that_is_relisted_on_its_engine(cluster, desk):
+    def list_last_prices():
+        return [row["last"] for row in desk.fetch_json("market prices")["prices"]
+                if row["symbol"] == "SYM000"]
+
+    execute_match(cluster)
+    wait_until(lambda: None not in list_last_prices(), "the trade's price")
+    desk.end_day()
+    desk.run_command("instrument delist SYM000")
+    desk.run_command("instrument add SYM000 1 50 --engine 0")
+    wait_until(lambda: None in list_last_prices(), "the new instrument's row")
+    assert list_last_prices() == [None]
+
+
 def test_closed_account_takes_no_position_limit(desk):
     desk.run_command("account kill 1")
     desk.run_command("account close 1")

@@ -256,8 +256,49 @@ def test_firms_transfer_applies_once_after_a_restore_without_its_row(cluster, de
     operator.expect_refusal("unknown_account", command)
 
 
-@pytest.mark.xfail(reason="lost_transfer_without_its_row_applies_twice",
-                   raises=pytest.fail.Exception, strict=True)
+def test_venues_retry_of_a_lost_transfer_applies_once_at_a_node_without_its_row(cluster, desk,
+                                                                                tmp_path):
+    def start_nodes_except(skipped_name):
+        cluster.run_command("up", "--timeout=0", *(set(cluster.nodes) - {skipped_name}))
+
+    operator = create_firm_operator(desk)
+    command = "account deposit 1 100 --request-id wire-1"
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.nodes["admin-1"].kill()
+    operator.run_command(command)
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss", "--source",
+                        tmp_path / "backup/sequencer")
+    start_nodes_except("admin-1")
+    reply = desk.fetch_json(command)
+    cluster.nodes["admin-0"].kill()
+    start_nodes_except("admin-0")
+    assert desk.fetch_json(command) == reply | {"duplicate": True}
+    assert fetch_balance(desk, 1) == "1000100.0000"
+
+
+def test_firms_stored_refusal_does_not_refuse_the_venues_transfer(cluster, desk):
+    operator = create_firm_operator(desk)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    command = "account withdraw 1 1500000 --request-id wire-1"
+    operator.run_command(command, expected_exit_code=1)
+    desk.run_command("account deposit 1 1000000 --request-id wire-2")
+    assert [desk.fetch_json(command)["duplicate"] for _ in range(2)] == [False, True]
+    assert fetch_balance(desk, 1) == "500000.0000"
+
+
+def test_firms_password_reset_with_a_guessable_id_is_refused_in_a_later_generation(cluster, desk):
+    create_firm_operator(desk)
+    operator = desk.create_operator("north-admin", "admin", "NORTH")
+    command = "login reset-password U00001 --request-id"
+    message = operator.expect_refusal("unknown_account", command, "reset-1")
+    assert "32 random" in message
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    assert operator.expect_refusal("unknown_account", command, "reset-2") == message
+
+
 def test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore(cluster, desk, tmp_path):
     operator = create_firm_operator(desk)
     command = "account withdraw 1 100 --request-id wire-1"
@@ -265,8 +306,8 @@ def test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore(cluster,
     operator.run_command(command)
     restore_backup(cluster, tmp_path / "backup")
     operator.run_command(command)
-    if not desk.fetch_json(command)["duplicate"]:
-        pytest.fail("the withdrawal has applied twice")
+    assert desk.fetch_json(command)["duplicate"]
+    assert fetch_balance(desk, 1) == "999900.0000"
 
 
 @pytest.mark.xfail(reason="repeated_firm_kill_becomes_the_venues", raises=pytest.fail.Exception,

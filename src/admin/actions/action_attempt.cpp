@@ -21,6 +21,21 @@ bool has_credentials(std::span<const AdminRequest> batch) {
   });
 }
 
+// Returns the name of the firm of the call's account, or "" if the account has none or is unknown.
+ApiResult<std::string> fetch_account_firm(Call& call) {
+  std::string name;
+  const auto sequence = call.fetch_ledger().and_then([&](const LedgerSnapshot& snapshot) {
+    return call.visit_reference_data([&](const ReferenceData& data) {
+      name = trim_text(data.get_risk_settings().get_firm(snapshot.ledger.firm_id).name);
+    });
+  });
+  std::ignore = call.take_submission();  // Releases the reader.
+  if (!sequence && sequence.error().kind.http_status != kUnknownAccount.http_status) {
+    return tl::unexpected{sequence.error()};
+  }
+  return name;
+}
+
 }  // namespace
 
 ApiResult<Json> ActionAttempt::poll_result() {
@@ -81,7 +96,8 @@ bool ActionAttempt::prepare_submission() {
 // outcome only for its own account.
 ApiResult<> ActionAttempt::select_venue_key() {
   if (call_->get_cluster().get_genesis().generation == 0 || submission_.batch.empty() ||
-      !is_transfer(submission_.batch.front().event)) {
+      !is_transfer(submission_.batch.front().event) ||
+      submission_.batch.front().event.account_id == kNoAccount) {  // See submit_new_password.
     return {};
   }
   if (const Caller& caller = call_->get_caller(); caller.has_firm()) {
@@ -126,8 +142,19 @@ void ActionAttempt::record_attempt() {
                .value_or(key_);
     record_["request_key"] = format_request_key(key_.id);
   }
+  // This node has no row of a lost transfer, but the firm, or the venue at a node with the row, may
+  // have repeated one under the firm's key. A venue's transfer then asks for that outcome first.
   if (venue_key_ && venue_key_->id == key_.id) {
     venue_key_.reset();
+    const ApiResult<std::string> firm_name = fetch_account_firm(*call_);
+    if (!firm_name) {
+      result_ = tl::unexpected{firm_name.error()};
+      return record_outcome();
+    }
+    if (!firm_name->empty()) {
+      venue_key_ = make_request_key(request_id, *firm_name);
+      venue_key_->is_repeat_only = true;
+    }
   }
   key_.issue_time = issue_time_->time;
   key_.uncertainty_ms = issue_time_->uncertainty_ms;
@@ -186,11 +213,15 @@ bool ActionAttempt::check_standby_is_current() {
 
 bool ActionAttempt::check_reply() {
   const std::optional<AdminReply> reply = reply_->get_reply();
-  // The venue's stored refusal is final for the venue alone.
+  const auto make_caller_key = [&] {
+    return make_request_key(call_->get_value<std::string>("request_id"),
+                            call_->get_caller().get_firm_text());
+  };
+  // A stored refusal is final only for the party whose key has it.
   if (venue_key_ && reply &&
       (reply->status == RequestStatus::kRequestIdConflict ||
        (reply->status != RequestStatus::kOk && reply->is_duplicate &&
-        call_->get_caller().has_firm()))) {
+        venue_key_->id != make_caller_key().id))) {
     venue_key_.reset();
     begin_submission();
     return true;

@@ -161,8 +161,11 @@ ApiResult<Json> list_prices(Call& call) {
     const auto is_owner =
         rows_by_symbol.count(symbol) == 1 ? true : has_symbol(call, entry.first, symbol);
     KESTREL_RETURN_IF_ERROR(is_owner);
-    if (*is_owner) {
-      result["prices"].push_back(entry.second);
+    Json& prices = result["prices"];
+    if (*is_owner && !prices.empty() && prices.back().at("symbol") == symbol) {
+      prices.back() = entry.second;  // A relisted symbol's row follows the delisted instrument's.
+    } else if (*is_owner) {
+      prices.push_back(entry.second);
     }
   }
   if (!unavailable_engines.empty()) {
