@@ -100,6 +100,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 
 ## Speed
 
+- [What the fixes of 0.4.1 cost the order path](cost-of-0.4.1.md)
 - [The driver: rings, batching, the clock and the CPU layout](driver.md)
 - [Performance of version 0.1.0](performance-0.1.0.md)
 - [Performance of 0.2.0 to an early 0.4.0](performance-0.2-to-0.4.md)

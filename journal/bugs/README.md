@@ -10,6 +10,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
 - [bench-feed-loss](bench-feed-loss.md): the bench's subscriber misses live feed messages at 3M orders/s
 - [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
+- [break_closes_twice_killed_session](break_closes_twice_killed_session.md): A trade break closes the session of an account that was killed twice
 - [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
@@ -23,6 +24,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [import_refuses_credit_reallocation](import_refuses_credit_reallocation.md): An updating import cannot move credit between accounts of a firm at its limit
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
+- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving
 - [library_switches_account_after_unbind](library_switches_account_after_unbind.md): after a login's account is replaced, a library continues on the other account
 - [listing_reference_price_is_discarded](listing_reference_price_is_discarded.md): A listing's `reference_price` is discarded if it has a band
 - [lost_account_service_disks_block_trading](lost_account_service_disks_block_trading.md): With a trimmed journal, the loss of all of a shard's disks stops its logins
@@ -58,7 +60,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
-- [lost_transfer_without_its_row_applies_twice](lost_transfer_without_its_row_applies_twice.md): A firm's lost transfer applied twice if its audit row was absent
+- [lagging_journal_grows_sequencer_memory](lagging_journal_grows_sequencer_memory.md): A lagging trade journal grew the sequencer's memory without back-pressure or an alert
 - [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
 - [reused_username_gets_other_firms_fix_messages](reused_username_gets_other_firms_fix_messages.md): After a restore, another firm's FIX login gets the first firm's orders
@@ -284,6 +286,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [firm_deposit_applies_twice_after_new_generation](firm_deposit_applies_twice_after_new_generation.md): A firm's lost deposit applied twice in a new generation
 - [firm_export_cannot_resume_after_move](firm_export_cannot_resume_after_move.md): A firm's trade export could not resume after a move
 - [firm_export_pages_use_old_members](firm_export_pages_use_old_members.md): A firm's trade export used an old list of accounts
+- [firm_password_reset_gets_http_500](firm_password_reset_gets_http_500.md): After generation 0, a firm's password reset with a guessable request id got HTTP 500
 - [firm_resumes_another_clusters_export](firm_resumes_another_clusters_export.md): A firm's operator resumed another cluster's trade export
 - [first-election](first-election.md): A group that lost two disks could start again as a new one
 - [first-entry-blocks-election](first-entry-blocks-election.md): a new group elected forever after its first leader lost power
@@ -398,7 +401,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [kill_behind_halt_corrupts_restatement](kill_behind_halt_corrupts_restatement.md): A kill behind a halted auction corrupted a paged restatement
 - [kill_behind_halt_executes_canceled_orders](kill_behind_halt_executes_canceled_orders.md): A kill behind a halted auction executed orders that a Mass Cancel had canceled
 - [kill_with_issue_time_is_refused](kill_with_issue_time_is_refused.md): A kill with an `issue_time` was refused
-- [lagging_journal_grows_sequencer_memory](lagging_journal_grows_sequencer_memory.md): A lagging trade journal grew the sequencer's memory without back-pressure or an alert
 - [lagging_replica_keeps_subscriber_stale](lagging_replica_keeps_subscriber_stale.md): A backup that was seconds behind kept its polling subscribers stale and current
 - [large_import_stops_audit_copies](large_import_stops_audit_copies.md): One large import stopped the copying of an audit file
 - [late-issue-time](late-issue-time.md): a reinstatement that read the clock late undid a later kill
@@ -454,6 +456,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [logouts-5](logouts-5.md): the manual said that a Logout's silent close means that every request was applied
 - [logouts-6](logouts-6.md): a short pause across a day roll closes FIX and library sessions at the gateway
 - [long_client_order_id_loses_trades](long_client_order_id_loses_trades.md): An order with a ClOrdID of over 64 characters had no identity in the record
+- [lost_transfer_without_its_row_applies_twice](lost_transfer_without_its_row_applies_twice.md): A firm's lost transfer applied twice if its audit row was absent
 - [markers-1](markers-1.md): step 6 of a new generation opened trading before it repeated lost withdrawals and controls
 - [markers-2](markers-2.md): root's backup failed while an admin node of the service user had a spool
 - [markers-3](markers-3.md): the changelog omitted breaking changes
@@ -571,6 +574,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [refused_action_applies_later](refused_action_applies_later.md): An action applied after its id was refused with a code
 - [refused_drop_copy_logon_ends_session](refused_drop_copy_logon_ends_session.md): a refused drop copy Logon ended the login's working session
 - [rejects_show_previous_firms_login](rejects_show_previous_firms_login.md): A firm saw the username of another firm's login
+- [relisted_symbol_listed_twice](relisted_symbol_listed_twice.md): `market prices` listed a symbol twice after it was relisted on the same engine
 - [relisted_symbol_shows_void_controls](relisted_symbol_shows_void_controls.md): A relisted symbol showed controls that did not apply
 - [remote-log-trimmed](remote-log-trimmed.md): a slow load machine loses the engines' logs, and the bench fails
 - [rename_error_deletes_order_record](rename_error_deletes_order_record.md): A failed rename deleted a file of the order record
@@ -754,6 +758,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [upgrades-7](upgrades-7.md): a corrupt audit line of an earlier release was listed as valid
 - [upgrades-8](upgrades-8.md): `cluster restart` could not apply a new admin token
 - [upgrades-9](upgrades-9.md): a refused export named a void sequence, and left a file that blocked the next one
+- [venue_retry_without_row_applies_twice](venue_retry_without_row_applies_twice.md): The venue's retry of a firm's lost transfer applied twice at a node without its audit row
 - [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel

@@ -1,6 +1,6 @@
 # A lagging trade journal grew the sequencer's memory without back-pressure or an alert
 
-Status: fixed.
+Status: partly fixed. The backlog is bounded, but the tester's limit on memory is still missed.
 
 Found by: a model tester.
 

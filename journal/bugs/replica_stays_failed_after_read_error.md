@@ -4,14 +4,13 @@ Status: open
 
 Found by: the simulator.
 
-Symptom: Simulator seeds 5245 and 5694 did not become healthy after the fault `group_read_failure` had ended. Nothing was lost. Seed 1198 ends with a
-replica in that state too; its cause was not traced.
+Symptom: Simulator seeds 5245 and 5694 did not become healthy after the fault `group_read_failure` had ended. Nothing was lost.
 
 Cause: Only a starting replica repeats a failed read. A replay or truncation in a running one fails it, as in 0.4.0.
 
 Fix: None yet. The simulator's repair of that fault restarts the replicas, as an operator must, so no seed checks that one rejoins by itself;
 `IoErrorTest` does for a start. A reviewing model did not accept that restart as equally strict.
 
-Test: None marked as expected to fail. `kestrel_simulator --seeds 1198:1198` showed it when this was written.
+Test: None marked as expected to fail.
 
 Cost: None.

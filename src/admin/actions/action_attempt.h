@@ -81,7 +81,7 @@ class ActionAttempt {
   std::optional<IssueTimeQuery> issue_time_query_;
   ApiResult<IssueTime> issue_time_ = IssueTime{.time = LogTime::max()};
   RequestKey key_;
-  /// Set while a transfer under a firm's key first asks for the outcome of the venue's equal one.
+  /// Set while a transfer first asks for the outcome of the firm's or the venue's equal one.
   std::optional<RequestKey> venue_key_;
   Submission submission_;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.

@@ -1,0 +1,17 @@
+# What the fixes of 0.4.1 cost the order path
+
+Each bug's file has its own cost. This entry has their sum on the main job, against 4b5ebc73, in alternating runs on an otherwise idle
+32-vCPU AMD EPYC virtual machine:
+
+```sh
+scripts/build-optimized
+build/optimized/kestrel bench --profile pinned --transport shm --client-transport shm --rate 3000000 --duration 10
+```
+
+| Commit | Accept p50, µs | Accept p99, µs | Round trip p99, µs | Gateway, ns a request | Engine replica 0, ns a request |
+|---|---|---|---|---|---|
+| 4b5ebc73 | 3.0, 3.0, 2.8 | 21.0, 21.8, 24.2 | 147, 123, 96 | 1,355, 1,450, 1,316 | 434, 446, 409 |
+| a401f88c | 2.9, 2.9, 2.6 | 24.0, 19.6, 23.6 | 120, 147, 134 | 1,328, 1,363, 1,244 | 443, 418, 399 |
+
+a401f88c has the fixes of the engine's aborts and scans, of read errors, and of controls behind slow syncs. No run had a violation, a
+wrong refusal or an election. The differences are within the spread of the runs.
