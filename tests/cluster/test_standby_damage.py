@@ -39,6 +39,20 @@ def fill_copy(cluster, standby):
     standby.wait_until_current()
 
 
+def extend_log_beyond_checkpoint(cluster, standby):
+    """Damage before the newest checkpoint is harmless, so give the log a short segment after it."""
+    def has_short_segment():
+        RiskDesk(cluster).run_command("account deposit 1 1")
+        standby.wait_until_current()
+        segment, checkpoint = (max(standby.directory.glob(f"sequencer/{pattern}"))
+                               for pattern in ["log-*.entries", "state-*.checkpoint"])
+        first_index, checkpoint_index = (int(path.stem.partition("-")[2])
+                                         for path in [segment, checkpoint])
+        return first_index > checkpoint_index and segment.stat().st_size < 24 << 10
+
+    wait_until(has_short_segment, "a segment that the next checkpoint does not soon replace")
+
+
 class Promotion:
     """Promotes a copy of a stopped standby's directory, and starts no node."""
 
@@ -163,6 +177,7 @@ def test_standby_repairs_each_kind_of_file_while_it_follows(start_with_standby, 
     cluster, standby = start_with_standby(LONG_TIMEOUT, *SMALL_JOURNALS)
     desk = RiskDesk(cluster)
     fill_copy(cluster, standby)
+    extend_log_beyond_checkpoint(cluster, standby)
 
     def wait_for_scrub():
         for _ in range(2):  # The current pass may have begun before the call.
