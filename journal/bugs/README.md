@@ -14,6 +14,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
+- [deleted_audit_lines_are_not_restored](deleted_audit_lines_are_not_restored.md): `audit list` silently omits an action whose lines were removed from that node's file
 - [drop_copy_stops_at_open_with_engine_down](drop_copy_stops_at_open_with_engine_down.md): An engine that is down at the open stops the drop copy of every other engine
 - [ended_day_export_changes](ended_day_export_changes.md): Two order exports of one closed day differ
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
