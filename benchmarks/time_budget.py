@@ -20,6 +20,7 @@ from typing import Any
 
 DEFAULT_ARGUMENTS = "--profile pinned --transport shm --client-transport shm --rate 3e6".split()
 WARMUP_SECONDS = 2
+TRACE_WARMUP_SECONDS = 0
 ENGINE_ROLES = ("leader", "responder", "standby")
 MIN_PRINTED_CPUS = 0.04
 MIN_PRINTED_SHARE = 0.0002
@@ -76,7 +77,8 @@ def measure_usage(bench_pid: int) -> Usage:
                 config_path = arguments[arguments.index("--config") + 1]
                 for name, seconds in fetch_loop_times(config_path, node_name).items():
                     usage[group, name] += seconds
-                usage[group, "loop"] += time.monotonic()
+                usage[group, "time"] = time.monotonic()
+                usage[group, "loop"] += usage[group, "time"]
             for name, field in zip(("cpu", "queue"), read_text(task / "schedstat").split()):
                 usage[group, name] += int(field) / 1e9
     steal_tick_count = int(Path("/proc/stat").read_text().split()[8])
@@ -87,7 +89,10 @@ def measure_usage(bench_pid: int) -> Usage:
 
 def run_bench(command: list[str], duration_seconds: int) -> tuple[Any, Usage]:
     """Return the report, and the increase of the usage during the load."""
-    arguments = f"--json --warmup {WARMUP_SECONDS} --duration {duration_seconds}".split()
+    warmup_seconds = TRACE_WARMUP_SECONDS if "--trace" in command else WARMUP_SECONDS
+    arguments = ["--json", "--warmup", str(warmup_seconds)]
+    if "--trace" not in command:
+        arguments += ["--duration", str(duration_seconds)]
     with subprocess.Popen([*command, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                           text=True) as bench:
         assert bench.stderr
@@ -96,8 +101,8 @@ def run_bench(command: list[str], duration_seconds: int) -> tuple[Any, Usage]:
             if not (line := bench.stderr.readline()):
                 sys.exit(progress)
             progress += line
-        end_time = time.monotonic() + WARMUP_SECONDS + duration_seconds
-        time.sleep(WARMUP_SECONDS - 0.5)
+        end_time = time.monotonic() + warmup_seconds + duration_seconds
+        time.sleep(max(warmup_seconds - 0.5, 0))
         start_usage = measure_usage(bench.pid)
         time.sleep(max(end_time - 0.5 - time.monotonic(), 0))
         usage = measure_usage(bench.pid)
@@ -144,7 +149,7 @@ def print_usage(usage: Usage, orders_per_second: float) -> None:
             busy, send, queue = (usage[group, name] for name in ("busy", "send", "queue"))
             parts = (busy - send, send, queue, max(total - busy - queue, 0))
             print(f" {group}", "/".join(f"{100 * part / total:.0f}" for part in parts),
-                  f"{1e9 * busy / seconds / orders_per_second:.0f}")
+                  f"{1e9 * busy / usage[group, 'time'] / orders_per_second:.0f}")
     print("other threads, CPUs running/waiting:",
           *(f"{group} {usage[group, 'cpu'] / seconds:.2f}/{usage[group, 'queue'] / seconds:.2f}"
             for group in groups
@@ -155,7 +160,8 @@ def print_usage(usage: Usage, orders_per_second: float) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--kestrel", default="build/release/kestrel")
-    parser.add_argument("--duration", type=int, default=60, help="measured seconds")
+    parser.add_argument("--duration", type=int, default=60,
+                        help="measured seconds; with --trace, at most those of the trace")
     parser.add_argument("bench_arguments", nargs="*", default=DEFAULT_ARGUMENTS)
     options = parser.parse_args()
     report, usage = run_bench([options.kestrel, "bench", *options.bench_arguments],

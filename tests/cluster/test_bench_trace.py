@@ -58,10 +58,28 @@ def test_second_replay_on_one_cluster_reports_reused_order_ids(start_cluster, tr
     assert "the cluster had seen their order ids" in result.stderr
 
 
-def test_generated_trace_trades(tmp_path):
-    script_path = pathlib.Path(__file__).parents[2] / "benchmarks" / "make_trace.py"
-    subprocess.run([sys.executable, script_path, tmp_path, "--rate=20000", "--row-count=40000",
-                    "--account-count=500", "--instrument-count=20", "--seed=1"], check=True)
+BENCHMARKS_DIRECTORY = pathlib.Path(__file__).parents[2] / "benchmarks"
+
+
+@pytest.mark.parametrize("kind", ["steady", "open", "at-limit", "cancel-waves", "requote-waves",
+                                  "hot-instrument"])
+def test_generated_trace_trades(tmp_path, kind):
+    subprocess.run([sys.executable, BENCHMARKS_DIRECTORY / "make_trace.py", tmp_path,
+                    "--rate=20000", "--row-count=40000", "--account-count=500",
+                    "--instrument-count=20", "--seed=1", f"--kind={kind}"], check=True)
     report = run_bench("--trace", tmp_path)
     assert report["sent_count"] == 40_000
     assert min(*report["sent_by_action"].values(), report["trade_report_count"]) > 0
+    assert any("balance" in reason for reason in report["rejected_by_reason"]) == (
+        kind == "at-limit")
+
+
+def test_trace_limit_is_the_wait_in_the_slowest_queue(tmp_path):
+    (tmp_path / "instruments.csv").write_text("symbol\nA\nB\n")
+    (tmp_path / "orders.csv").write_text("header\n" + "".join(
+        f"0,1,new,{order_id},A,buy,1,1,day,\n" for order_id in range(1, 101)))
+    output = subprocess.check_output(
+        [sys.executable, BENCHMARKS_DIRECTORY / "trace_limit.py", tmp_path, "--gateway-ns=1000",
+         "--engine-ns=2000"], text=True)
+    # Order N waits 2 us for each of the N - 1 before it, and takes 1.6 us itself.
+    assert output == "limit p50/p99/p99.9 us: 102/200/200 busiest engine 100%\n"
