@@ -10,6 +10,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import sys
 
 import pytest
 
@@ -146,6 +147,35 @@ def test_shards_divide_a_running_cluster_that_has_traded(start_cluster):
                                ["0/2", "1/2"])
         assert [report["account_count"] for report in reports] == [account_count // 2] * 2
     assert len(cluster.fetch_running_nodes()) == len(cluster.nodes)
+
+
+def test_check_follows_the_load_on_a_local_cluster_that_has_traded(start_cluster, tmp_path):
+    cluster = start_cluster()
+    arguments = (*SHORT_LOAD, "--check", "after", "--config")
+    for _ in range(2):
+        report = run_bench(*arguments, cluster.config_path)
+        assert report["check_time"] == "after"
+        assert report["check"]["logged_ack_count"] >= report["accepted_count"] > 0
+    copy_directory = shutil.copytree(cluster.config_path.parent, tmp_path / "copy",
+                                     ignore=shutil.ignore_patterns("data"))
+    result = run_kestrel("bench", *arguments, copy_directory, expected_exit_code=1)
+    assert "logs on another host" in result.stderr
+
+
+def test_multi_host_report_sums_the_shards(start_cluster, tmp_path):
+    cluster = start_cluster()
+    script = [sys.executable, pathlib.Path(__file__).parents[2] / "benchmarks" / "multi_host.py"]
+    results = tmp_path / "results"
+    subprocess.run([*script, "sample", results, "--host=local", "--duration=1"], check=True)
+    for shard in ("0/2", "1/2"):
+        subprocess.run([*script, "load", "--kestrel", KESTREL, "--warmup=0", results, "--",
+                        "--config", cluster.config_path, "--rate=2000", "--duration=1",
+                        "--shard", shard], check=True)
+    sent_counts = [json.loads(path.read_text())["sent_count"]
+                   for path in results.glob("load-*.json")]
+    output = subprocess.check_output([*script, "report", cluster.config_path, results], text=True)
+    assert f"sent_count {sum(sent_counts)}\n" in output
+    assert "'engine_logs': 2} of 2 shards" in output
 
 
 def test_shard_waits_for_executions_that_lag_the_stream(start_exchange):

@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "checker/log_feeder.h"
+
 namespace kestrel::bench {
 namespace {
 
@@ -56,7 +58,7 @@ Result<> check_capacity(const fs::path& directory, double request_count) {
 
 /// A fault can delete unread logs and extend the load, and a stress workload's volume is unknown.
 bool supports_deferral(const BenchOptions& options) {
-  return options.config_path.empty() && options.faults.empty() && !options.has_stress();
+  return options.faults.empty() && !options.has_stress();
 }
 
 /// A trace's duration is unknown when the CPUs are placed, so it counts as 1 s.
@@ -92,12 +94,13 @@ bool will_defer_check(const BenchOptions& options, const fs::path& directory) {
 Result<std::size_t> choose_deferred_bytes(const BenchOptions& options, const Deployment& deployment,
                                           const LoadPlan& plan) {
   const bool is_required = options.check_time == CheckTime::kAfter;
-  if (is_required && !supports_deferral(options)) {
+  const bool has_local_logs = options.config_path.empty() || history::are_logs_local(deployment);
+  if (is_required && !(has_local_logs && supports_deferral(options))) {
     return make_error(
-        "--check after excludes --config, --fault, --noisy-client and --workload with stress "
-        "accounts");
+        "--check after excludes --fault, --noisy-client, --workload with stress accounts, and "
+        "--config with logs on another host");
   }
-  if (!prefers_deferral(options, plan.request_count) ||
+  if (!has_local_logs || !prefers_deferral(options, plan.request_count) ||
       (!is_required && !plan.threads.front().cpu)) {
     return 0;
   }

@@ -40,6 +40,10 @@ bool can_replay_events(std::uint64_t event_count, const StreamConfig& config) {
 
 }  // namespace
 
+bool are_logs_local(const Deployment& deployment) {
+  return is_role_local(deployment, Role::kEngine) && is_role_local(deployment, Role::kSequencer);
+}
+
 struct LogFeeder::Feed {
   std::unique_ptr<LogReader> reader;
   NodeId group;

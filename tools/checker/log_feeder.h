@@ -13,6 +13,9 @@ namespace kestrel::history {
 
 class LogReader;
 
+/// Returns whether a LogFeeder reads the files of all logs, and fetches none over the network.
+[[nodiscard]] bool are_logs_local(const Deployment& deployment);
+
 /// Feeds a checker from a running cluster, on a thread of its own.
 ///
 ///   auto config = make_checker_config(genesis, engine_count);  // Then assign the shards.

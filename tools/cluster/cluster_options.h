@@ -40,10 +40,10 @@ struct ClusterOptions {
   bool is_benchmark = false;        // Then the accounts of `accounts_path` are test data too.
   bool has_deferred_check = false;  // The bench's checker needs no CPU during the load.
 
-  /// Returns whether the checker's CPUs go to more engines, each with a shorter backlog after a
-  /// stall. See journal/backlog-cost.md.
+  /// Returns whether no checker needs CPUs during the load. They then go to more engines, each with
+  /// a shorter backlog after a stall. See journal/backlog-cost.md.
   [[nodiscard]] bool has_spare_engine_cpus() const {
-    return has_ring_clients && has_deferred_check && !is_high_rate();
+    return has_ring_clients && (!is_benchmark || has_deferred_check) && !is_high_rate();
   }
   [[nodiscard]] bool is_high_rate() const {
     return has_ring_clients && expected_rate > kMaxNormalRate;

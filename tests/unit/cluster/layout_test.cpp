@@ -74,17 +74,22 @@ TEST(LayoutTest, DeferredCheckGivesItsCpusToTheLoadThreads) {
   EXPECT_EQ(ring_deployment.background_cpus.size(), 6U);
 }
 
-TEST(LayoutTest, DeferredCheckGivesItsCpusToTwoMoreEnginesOnRings) {
-  const ClusterOptions options{.profile = "pinned",
-                               .has_ring_clients = true,
-                               .expected_rate = 3e6,
-                               .has_deferred_check = true};
-  const Deployment deployment = plan_for_cpus(options, 32).value();
-  EXPECT_EQ(deployment.count_nodes(Role::kGateway), 8U);
-  EXPECT_EQ(deployment.count_nodes(Role::kEngine), 6U * kReplicaCount);
-  EXPECT_EQ(std::ranges::count(deployment.nodes, IdleMode::kSpin, &NodeConfig::idle_mode),
-            8 + 2 * 6);
-  EXPECT_EQ(deployment.background_cpus.size(), 4U);
+TEST(LayoutTest, RingsHaveSixEnginesUnlessACheckerRunsDuringTheLoad) {
+  const ClusterOptions init_options{.profile = "pinned", .has_ring_clients = true};
+  ClusterOptions bench_options = init_options;
+  bench_options.expected_rate = 3e6;
+  bench_options.is_benchmark = true;
+  EXPECT_EQ(plan_for_cpus(bench_options, 32)->count_nodes(Role::kEngine), 4U * kReplicaCount);
+
+  bench_options.has_deferred_check = true;
+  for (const ClusterOptions& options : {init_options, bench_options}) {
+    const Deployment deployment = plan_for_cpus(options, 32).value();
+    EXPECT_EQ(deployment.count_nodes(Role::kGateway), 8U);
+    EXPECT_EQ(deployment.count_nodes(Role::kEngine), 6U * kReplicaCount);
+    EXPECT_EQ(std::ranges::count(deployment.nodes, IdleMode::kSpin, &NodeConfig::idle_mode),
+              8 + 2 * 6);
+    EXPECT_EQ(deployment.background_cpus.size(), 4U);
+  }
 }
 
 TEST(LayoutTest, CpusNearDeviceInterruptsComeLast) {
