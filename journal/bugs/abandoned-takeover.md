@@ -1,6 +1,6 @@
 # abandoned-takeover: a delayed takeover that its client has abandoned takes the account from a later client
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -8,8 +8,10 @@ Symptom: The later client stops, although the delayed login's number is below on
 
 Cause: The sequencer keeps only an account's last login, so another client's login makes it forget the higher number.
 
-Fix: None yet. A few recent runs for each account would bound the record.
+Fix: Under rule version 4, `EarlierRuns` keeps the highest number of each account's four previous runs. A run that never passed number 1 has no
+earlier login, and takes no entry.
 
-Test: `test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_account`, an expected failure.
+Test: `test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_account`.
 
-Cost: None.
+Cost: 68 bytes in the sequencer's checkpoint for an account that has such a run. A login that is delayed past five later clients, four of which
+failed over, still counts as a new takeover. So does one whose client never had the account by a later login: nothing tells it from a slow takeover.

@@ -58,6 +58,7 @@ enum class SectionTag : std::uint32_t {
   kSequencedPrices = 160,     // Of the sequencer.
   kEngineSets = 161,          // Of the sequencer.
   kEarlierPrices = 162,       // Of the sequencer.
+  kEarlierRuns = 165,         // Of the sequencer.
   kPendingBands = 123,        // Of the sequencer.
   kScanBudgets = 171,         // Of an engine.
 };
@@ -97,6 +98,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kRequestLog:
     case SectionTag::kStream:
     case SectionTag::kLoginRecords:
+    case SectionTag::kEarlierRuns:
     case SectionTag::kActionTimes:
     case SectionTag::kDayClock:
     case SectionTag::kAwaitedBounds:

@@ -26,6 +26,9 @@ ConditionalLoginReply AccountGrants::decide_login(GatewayId gateway_id,
   ConditionalLoginReply reply{.acquire = {.status = login_records_.check_login(request),
                                           .account_id = request.account_id,
                                           .tag = request.tag}};
+  if (earlier_runs_.has_later_login(request)) {
+    reply.acquire.status = RequestStatus::kStaleEpoch;
+  }
   if (reply.acquire.status == RequestStatus::kOk && request.expected_epoch != Epoch{} &&
       has_session_without_epoch(request.account_id) &&
       state_.get_rule_version() >= RuleVersion::kRelease041) {
@@ -36,6 +39,9 @@ ConditionalLoginReply AccountGrants::decide_login(GatewayId gateway_id,
     reply = take_account(gateway_id, make_acquire_request(request),
                          request.client_token != 0 ? request.client_token : request.run);
     if (has_taken_account(reply.acquire)) {
+      if (state_.get_rule_version() >= RuleVersion::kRelease041) {
+        login_records_.copy_displaced_run(request, earlier_runs_);
+      }
       login_records_.add_login(request, sequence);
     }
   }
@@ -156,6 +162,7 @@ void AccountGrants::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kClientTokens, client_tokens_);
   save_optional_section(checkpoint, SectionTag::kSessionEpochs, session_epochs_);
   save_optional_section(checkpoint, SectionTag::kLoginRecords, login_records_);
+  save_optional_section(checkpoint, SectionTag::kEarlierRuns, earlier_runs_);
 }
 
 void AccountGrants::load_state(Bytes& checkpoint) {
@@ -163,6 +170,7 @@ void AccountGrants::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kClientTokens, client_tokens_);
   load_optional_section(checkpoint, SectionTag::kSessionEpochs, session_epochs_);
   load_optional_section(checkpoint, SectionTag::kLoginRecords, login_records_);
+  load_optional_section(checkpoint, SectionTag::kEarlierRuns, earlier_runs_);
 }
 
 }  // namespace kestrel

@@ -48,6 +48,7 @@ class AccountGrants {
   SuspendedOwners& suspended_owners_;
   ChannelTable& channels_;
   LoginRecords login_records_;
+  EarlierRuns earlier_runs_;
   ClientTokens client_tokens_;
   SessionEpochs session_epochs_;
   LastLogins last_logins_;

@@ -27,6 +27,14 @@ void LoginRecords::add_login(const ConditionalLoginRequest& request, Sequence se
   record = {LoginOrdinal{to_underlying(record.ordinal) + 1}, sequence, request.run, request.number};
 }
 
+void LoginRecords::copy_displaced_run(const ConditionalLoginRequest& request,
+                                      EarlierRuns& earlier_runs) const {
+  const Record* const record = records_.find_value(request.account_id);
+  if (record != nullptr && record->run != request.run) {
+    earlier_runs.add_run(request.account_id, record->run, record->number);
+  }
+}
+
 LoginOrdinal LoginRecords::get_last_ordinal(AccountId account_id) const {
   const Record* const record = records_.find_value(account_id);
   return record == nullptr ? LoginOrdinal{} : record->ordinal;

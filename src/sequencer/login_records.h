@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sequencer/account_map.h"
+#include "sequencer/earlier_runs.h"
 #include "wire/login_messages.h"
 
 namespace kestrel {
@@ -15,6 +16,8 @@ class LoginRecords {
   /// Records that `request` has taken its account. `sequence` is that of its grant; for a killed
   /// account, of the next event.
   void add_login(const ConditionalLoginRequest& request, Sequence sequence);
+  /// Adds the account's last run to `earlier_runs`, unless it is that of `request`.
+  void copy_displaced_run(const ConditionalLoginRequest& request, EarlierRuns& earlier_runs) const;
   /// Returns 0 if no login has taken the account.
   [[nodiscard]] LoginOrdinal get_last_ordinal(AccountId account_id) const;
 

@@ -354,8 +354,6 @@ def test_new_generation_replays_a_login_that_yielded_after_a_sequencer_restart(s
     cluster.run_command("new-generation", "--accept-data-loss")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/abandoned-takeover.md")
 def test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_account(start_exchange):
     cluster = start_exchange()
     open_numbered_session(cluster, 2, 1)
