@@ -1,6 +1,6 @@
 # A subscriber on another host cannot open the multicast feed from `market feeds --json`
 
-Status: open.
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,8 +9,8 @@ address avoids it.
 
 Cause: `interface_address` is the engine host's address, and the libraries join the group on it.
 
-Fix: None yet. If that address is not local, the libraries should join on the local address that routes to the replica.
+Fix: Both libraries join on the source address of the route to `interface_address`. For a local address, that is its own interface.
 
-Test: `test_subscriber_on_another_host_joins_the_listed_feed` is expected to fail.
+Test: `test_subscriber_on_another_host_joins_the_listed_feed`, now with a subscriber in another network namespace that must get a live packet.
 
-Cost: None.
+Cost: None. A host whose multicast arrives on another interface than that of the route still has to give its own address.

@@ -10,7 +10,7 @@ from kestrel_client.feed_receiver import MOLD_HEADER
 from support.feed import fetch_feeds
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, open_session
-from support.sites import run_ip_commands
+from support.sites import NETWORK, run_ip_commands
 from support.waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
 INTERFACE_ADDRESS = "198.51.100.1"  # Outside the network of SiteNetwork.
@@ -37,6 +37,7 @@ def start_feed(create_site_network, start_exchange):
 
 def open_subscriber(host):
     subscriber = socket.socket(type=socket.SOCK_DGRAM)
+    subscriber.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     subscriber.bind((host, PORT))
     subscriber.settimeout(TIMEOUT_SECONDS)
     return subscriber
@@ -104,9 +105,12 @@ def test_backup_that_hears_its_leader_late_does_not_tell_the_end(start_exchange)
     assert not any(has_reply() for _ in range(3))
 
 
-@pytest.mark.xfail(reason="remote_subscriber_cannot_join_feed: the address is the engine's",
-                   strict=True, raises=OSError)
-def test_subscriber_on_another_host_joins_the_listed_feed(start_exchange):
-    feeds = fetch_feeds(RiskDesk(start_exchange()))
-    with MarketDataClient([{**feed, "interface_address": INTERFACE_ADDRESS} for feed in feeds]):
-        pass
+def test_subscriber_on_another_host_joins_the_listed_feed(create_site_network, start_exchange):
+    network = create_site_network({"remote": "a"})
+    cluster = start_exchange(f"feed.destinations={GROUP_ADDRESS}:{PORT}",
+                             f"feed.subscriber_networks={NETWORK}.0/24",
+                             options=["--hosts", f"{NETWORK}.1", "--engines", 1])
+    feeds = fetch_feeds(RiskDesk(cluster))
+    with network.enter_site("remote"), MarketDataClient(feeds):
+        with open_subscriber(GROUP_ADDRESS) as subscriber:  # It shares the library's membership.
+            assert subscriber.recv(MOLD_HEADER.size).startswith(feeds[0]["session"].encode())

@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kRequestTimeout = 30ms;
 constexpr Duration kProbeDelay = 1500ms;   // Exceeds the interval of the feed's heartbeats.
 constexpr Duration kPollInterval = 100ms;  // Between probes while no live packet arrives.
+/// Of the known end, when a reply reaches it without live packets.
+constexpr Duration kMaxEndAge = 500ms;
+/// No feed reaches it, so the reply is a heartbeat.
+constexpr std::uint64_t kEndRequestNumber = INT64_MAX;
 constexpr Duration kGapTimeout = 1s;
 constexpr Duration kSnapshotTimeout = 3s;  // Without input.
 constexpr Duration kSnapshotRetryInterval = 50ms;
@@ -53,7 +57,7 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
     return;
   }
   if (header->session != session_) {
-    if (!options_.uses_snapshots && !has_last_code(itch::SystemCode::kLastMessage) &&
+    if ((is_reply || !options_.uses_snapshots) && !has_last_code(itch::SystemCode::kLastMessage) &&
         is_next_day(session_, header->session)) {
       has_later_session_ = true;
       return;
@@ -64,7 +68,9 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
     return;
   }
   hear_time_ = now;
-  arrival_time_ = std::max(arrival_time_, now - age);
+  if (!is_reply || count == 0) {
+    arrival_time_ = std::max(arrival_time_, now - age);
+  }
   if (!is_reply) {
     live_time_ = now;
   }
@@ -73,8 +79,8 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
     requested_end_ = 0;
   }
   if (first_number + count >= end_number_) {
-    // Without live packets, only another request shows whether more messages follow a reply's.
-    should_probe_ = is_reply && count > 0 && !is_live(now);
+    // A reply's messages do not show whether more follow.
+    should_probe_ = !is_live(now) && now - age >= arrival_time_ + kMaxEndAge;
   }
   end_number_ = std::max(end_number_, first_number + count);
   if (first_number <= next_number_ && !needs_snapshot_) {
@@ -91,6 +97,7 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
 void FeedReceiver::start_session(const FeedSession& session, MonotonicTime now) {
   session_ = session;
   has_later_session_ = false;
+  arrival_time_ = MonotonicTime::min();
   next_number_ = end_number_ = 1;
   requested_end_ = 0;
   progress_time_ = now;
@@ -131,6 +138,7 @@ void FeedReceiver::apply_buffered_packets(MonotonicTime now) {
 void FeedReceiver::require_snapshot() {
   needs_snapshot_ = true;
   retry_time_ = {};
+  arrival_time_ = MonotonicTime::min();
   next_number_ = end_number_ = 1;
   buffered_packets_.clear();
 }
@@ -232,6 +240,9 @@ void FeedReceiver::request_messages(MonotonicTime now) {
     requested_end_ = next_number_;
     retry_time_ = now + (has_gap ? kRequestTimeout : kPollInterval);
     if (!has_gap) {
+      if (hear_time_ > live_time_.value_or(MonotonicTime{}) && !is_live(now)) {
+        send_request(kEndRequestNumber, 1);  // A busy feed has no empty reply.
+      }
       send_request(requested_end_++, kMinPacketCapacity);
     }
   }

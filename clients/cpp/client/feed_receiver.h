@@ -106,8 +106,9 @@ class FeedReceiver {
   MonotonicTime retry_time_;                // Of the request or the snapshot.
   MonotonicTime progress_time_;             // When a gap last opened or shrank.
   MonotonicTime hear_time_;                 // Of the last packet that was not behind the book.
-  MonotonicTime arrival_time_;              // When that packet reached its socket.
   std::optional<MonotonicTime> live_time_;  // Of the last one that was no reply.
+  /// When the last packet that told the feed's end reached its socket.
+  MonotonicTime arrival_time_ = MonotonicTime::min();
 };
 
 }  // namespace kestrel

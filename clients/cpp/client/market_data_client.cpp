@@ -49,6 +49,21 @@ Result<FileDescriptor> open_udp_socket() {
   return socket;
 }
 
+/// Returns the source address of the route to `address`, which may be local. Sends nothing.
+Result<in_addr> find_local_address(sockaddr_in address) {
+  if (address.sin_addr.s_addr == INADDR_ANY) {  // The kernel selects the interface.
+    return address.sin_addr;
+  }
+  const auto socket = open_udp_socket();
+  KESTREL_RETURN_IF_ERROR(socket);
+  socklen_t size = sizeof(address);
+  if (::connect(socket->get(), reinterpret_cast<const sockaddr*>(&address), size) != 0 ||
+      ::getsockname(socket->get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
+    return make_errno_error("cannot find a route to interface_address");
+  }
+  return address.sin_addr;
+}
+
 }  // namespace
 
 Result<FileDescriptor> open_live_socket(const FeedAddresses& feed) {
@@ -58,11 +73,14 @@ Result<FileDescriptor> open_live_socket(const FeedAddresses& feed) {
   const auto destination = ClientSocket::resolve_address(feed.destination);
   KESTREL_RETURN_IF_ERROR(destination);
   const sockaddr_in& address = destination->native;
-  ip_mreq membership{.imr_multiaddr = address.sin_addr};
-  if (::inet_pton(AF_INET, feed.interface_address.c_str(), &membership.imr_interface) != 1) {
+  sockaddr_in interface = address;
+  if (::inet_pton(AF_INET, feed.interface_address.c_str(), &interface.sin_addr) != 1) {
     return make_error("interface_address '{}' is not an IPv4 address", feed.interface_address);
   }
   const bool is_multicast = IN_MULTICAST(ntohl(address.sin_addr.s_addr));
+  const Result<in_addr> local_address = is_multicast ? find_local_address(interface) : in_addr{};
+  KESTREL_RETURN_IF_ERROR(local_address);
+  const ip_mreq membership{address.sin_addr, *local_address};
   auto socket = open_udp_socket();
   KESTREL_RETURN_IF_ERROR(socket);
   if (!set_option(*socket, SOL_SOCKET, SO_REUSEADDR, int{is_multicast}) ||

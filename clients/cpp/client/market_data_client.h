@@ -16,7 +16,8 @@ namespace kestrel {
 struct FeedAddresses {
   /// Where live packets arrive. If it is empty, the client polls the replicas instead.
   std::string destination;
-  std::string interface_address = "127.0.0.1";  // Of this host, for a multicast destination.
+  /// A multicast destination is joined on the interface that has this address, or routes to it.
+  std::string interface_address = "127.0.0.1";
   std::vector<std::string> request_addresses;
   std::vector<std::string> snapshot_addresses;
 };

@@ -15,6 +15,8 @@ SILENCE_TIMEOUT = 3.0
 _REQUEST_TIMEOUT = 0.03
 _PROBE_DELAY = 1.5  # Exceeds the interval of the feed's heartbeats.
 _POLL_INTERVAL = 0.1  # Between probes while no live packet arrives.
+_MAX_END_AGE = 0.5  # Of the known end, when a reply reaches it without live packets.
+_END_REQUEST_NUMBER = 2**63 - 1  # No feed reaches it, so the reply is a heartbeat.
 _GAP_TIMEOUT = 1.0
 _SNAPSHOT_TIMEOUT = 3.0  # Without input.
 _SNAPSHOT_RETRY_INTERVAL = 0.05
@@ -115,7 +117,7 @@ class FeedReceiver:
         self._requested_end = 0  # 0 unless a request is outstanding.
         self._should_probe = True  # The feed's end is unknown.
         self._retry_time = self._progress_time = self._hear_time = self._live_time = -math.inf
-        self._arrival_time = -math.inf  # When the packet of `_hear_time` reached its socket.
+        self._arrival_time = -math.inf  # When the last packet that told the feed's end arrived.
         self._has_later_session = False  # The end of this one must be delivered first.
         self._has_caught_up = False  # Since the last snapshot.
 
@@ -136,7 +138,7 @@ class FeedReceiver:
         if session < self.session or messages is None or len(messages) != count:
             return
         if session != self.session:
-            if (not self._uses_snapshots and self.book.system_code != "C"
+            if ((is_reply or not self._uses_snapshots) and self.book.system_code != "C"
                     and _is_next_day(self.session, session)):
                 self._has_later_session = True
                 return
@@ -145,14 +147,16 @@ class FeedReceiver:
         if end_number < self.next_number:
             return
         self._hear_time = now
-        self._arrival_time = max(self._arrival_time, now - age)
+        if not is_reply or count == 0:
+            self._arrival_time = max(self._arrival_time, now - age)
         if not is_reply:
             self._live_time = now
         if self.next_number >= self._end_number:
             self._progress_time, self._requested_end = now, 0
         if end_number >= self._end_number:
-            # Without live packets, only another request shows whether more messages follow.
-            self._should_probe = is_reply and count > 0 and not self._is_live(now)
+            # A reply's messages do not show whether more follow.
+            self._should_probe = (not self._is_live(now)
+                                  and now - age >= self._arrival_time + _MAX_END_AGE)
             self._end_number = end_number
         if first_number <= self.next_number and not self._needs_snapshot:
             self._apply_messages(first_number, messages, now)
@@ -212,6 +216,7 @@ class FeedReceiver:
 
     def _start_session(self, session: str, now: float) -> None:
         self.session, self._has_later_session = session, False
+        self._arrival_time = -math.inf
         self.next_number = self._end_number = 1
         self._progress_time, self._requested_end = now, 0
         self._buffered_packets.clear()
@@ -222,6 +227,7 @@ class FeedReceiver:
     def _require_snapshot(self) -> None:
         """Forget the packets so far, so that no single bad one outlasts the snapshot."""
         self._needs_snapshot, self._retry_time = True, -math.inf
+        self._arrival_time = -math.inf
         self.next_number = self._end_number = 1
         self._buffered_packets.clear()
 
@@ -261,16 +267,18 @@ class FeedReceiver:
             self._requested_end = self.next_number
             self._retry_time = now + (_REQUEST_TIMEOUT if has_gap else _POLL_INTERVAL)
             if not has_gap:
-                self._send_request(_REPLY_CAPACITY)
+                if self._hear_time > self._live_time and not self._is_live(now):
+                    self._send_request(_END_REQUEST_NUMBER, 1)  # A busy feed has no empty reply.
+                self._send_request(self._requested_end, _REPLY_CAPACITY)
                 self._requested_end += 1
         # Several requests are outstanding, each for what one reply certainly holds.
         gap_end = min(self._buffered_packets, default=self._end_number)
         while self._requested_end < min(gap_end, self.next_number + _MAX_REQUESTED_COUNT):
             count = min(gap_end - self._requested_end, _REPLY_CAPACITY)
-            self._send_request(count)
+            self._send_request(self._requested_end, count)
             self._requested_end += count
         self.deadline = self._retry_time
 
-    def _send_request(self, count: int) -> None:
+    def _send_request(self, first_number: int, count: int) -> None:
         self._transport.send_request(self._server_index, MOLD_HEADER.pack(
-            soup.encode_text("session", self.session, 10), self._requested_end, count))
+            soup.encode_text("session", self.session, 10), first_number, count))

@@ -32,6 +32,16 @@ def _open_udp_socket() -> socket.socket:
     return udp_socket
 
 
+def _find_local_address(host: str, port: int) -> bytes:
+    """Return the source address of the route to `host`, which may be local. Sends nothing."""
+    address = socket.inet_aton(host)
+    if not any(address):  # The kernel selects the interface.
+        return address
+    with socket.socket(type=socket.SOCK_DGRAM) as route_socket:
+        route_socket.connect((host, port))
+        return socket.inet_aton(route_socket.getsockname()[0])
+
+
 def _bind_destination(live_socket: socket.socket, destination: str, interface: str) -> None:
     host, port = resolve_address(destination)
     is_multicast = ipaddress.ip_address(host).is_multicast
@@ -40,7 +50,7 @@ def _bind_destination(live_socket: socket.socket, destination: str, interface: s
     live_socket.bind((host, port))
     if is_multicast:
         live_socket.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP,
-                               socket.inet_aton(host) + socket.inet_aton(interface))
+                               socket.inet_aton(host) + _find_local_address(interface, port))
 
 
 class _Feed:

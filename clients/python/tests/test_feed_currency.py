@@ -52,15 +52,31 @@ def test_end_of_a_day_is_delivered_before_the_next_day(harness):
     assert harness.poll_after(0) == [3, "reset", 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/polling_subscriber_never_current.md")
-def test_reply_that_reaches_the_end_makes_a_polling_subscriber_current(harness):
-    assert harness.poll_after(2) == [("request", 2, 26, 0)]
-    message = make_message(2)
-    harness.receiver.on_packet(
-        MOLD_HEADER.pack(FIRST_DAY, 2, 1) + struct.pack(">H", len(message)) + message, True,
-        harness.now)
-    assert harness.is_current()
+def test_polling_subscriber_of_a_busy_feed_is_current_after_each_poll(harness):
+    harness.poll_after(2)
+    harness.send_packet(2, 3, is_reply=True)
+    assert not harness.is_current()
+    for number in range(3, 50):
+        assert harness.poll_after(0.11)[-2:] == [("request", 2**63 - 1, 1, 0),
+                                                 ("request", number, 26, 0)]
+        harness.send_packet(number + 1, number + 1, is_reply=True)
+        assert not harness.is_current()
+        harness.send_packet(number, number + 1, is_reply=True)
+        assert harness.is_current()
+
+
+def test_reply_that_reaches_an_outdated_end_does_not_make_the_book_current(harness):
+    harness.poll_after(2)
+    harness.send_packet(3, 3, is_reply=True)
+    harness.now += 0.6
+    harness.send_packet(2, 3, is_reply=True)
+    assert not harness.is_current()
+
+
+def test_polling_subscriber_gets_the_end_of_a_day_before_the_next_day(harness):
+    harness.send_packet(1, 1, SECOND_DAY, is_reply=True)
+    harness.send_packet(2, 3, is_reply=True)
+    assert harness.poll_after(0)[0] == 2 and not harness.is_current()
 
 
 @pytest.fixture

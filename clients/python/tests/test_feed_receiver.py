@@ -37,11 +37,12 @@ class Harness:
     def close_snapshot(self):
         pass
 
-    def send_packet(self, first_number, end_number, session=b"0000000100", messages=None):
+    def send_packet(self, first_number, end_number, session=b"0000000100", messages=None,
+                    is_reply=False):
         messages = messages or [make_message(number) for number in range(first_number, end_number)]
         blocks = b"".join(len(message).to_bytes(2, "big") + message for message in messages)
         header = MOLD_HEADER.pack(session, first_number, end_number - first_number)
-        self.receiver.on_packet(header + blocks, False, self.now)
+        self.receiver.on_packet(header + blocks, is_reply, self.now)
 
     def send_snapshot(self, end_number):
         messages = [*map(make_message, range(1, end_number)), b"G%20d" % end_number]

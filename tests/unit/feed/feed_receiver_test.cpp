@@ -25,7 +25,7 @@ class FeedReceiverTest : public testing::Test, private FeedTransport, private Fe
     ByteBuffer packet;
     append_value(packet, MoldHeader{get_session(day_number), first_number, count});
     append_bytes(packet, blocks);
-    receiver_.on_packet(packet, false, now_);
+    receiver_.on_packet(packet, is_reply_, now_);
   }
 
   void send_packet(std::uint64_t first_number, std::uint64_t end_number,
@@ -58,6 +58,7 @@ class FeedReceiverTest : public testing::Test, private FeedTransport, private Fe
   }
 
   MonotonicTime now_{1h};
+  bool is_reply_ = false;  // Of the packets that the test sends.
   std::vector<std::string> actions_;
   FeedReceiver receiver_;
 
@@ -154,6 +155,39 @@ TEST_F(FeedReceiverTest, LargeGapBehindAFreshSnapshotIsRequested) {
   send_snapshot(3);
   send_packet(1'200'000, 1'200'000);
   EXPECT_THAT(poll_after({}), testing::Contains("request 3+26 at 0"));
+}
+
+TEST_F(FeedReceiverTest, PollingSubscriberOfABusyFeedIsCurrentAfterEachPoll) {
+  is_reply_ = true;
+  poll_after(2s);
+  send_packet(2, 3);
+  EXPECT_FALSE(receiver_.is_current(now_));
+  for (std::uint64_t number = 3; number < 50; ++number) {
+    EXPECT_THAT(poll_after(100ms),
+                ElementsAre(std::to_string(number - 1), fmt::format("request {}+1 at 0", INT64_MAX),
+                            fmt::format("request {}+26 at 0", number)));
+    send_packet(number + 1, number + 1);
+    EXPECT_FALSE(receiver_.is_current(now_));
+    send_packet(number, number + 1);
+    EXPECT_TRUE(receiver_.is_current(now_));
+  }
+}
+
+TEST_F(FeedReceiverTest, ReplyThatReachesAnOutdatedEndDoesNotMakeTheBookCurrent) {
+  is_reply_ = true;
+  poll_after(2s);
+  send_packet(3, 3);
+  now_ += 500ms;
+  send_packet(2, 3);
+  EXPECT_FALSE(receiver_.is_current(now_));
+}
+
+TEST_F(FeedReceiverTest, PollingSubscriberGetsTheEndOfADayBeforeTheNextDay) {
+  is_reply_ = true;
+  send_packet(1, 1, 2);
+  send_packet(2, 3);
+  EXPECT_THAT(actions_, ElementsAre("2"));
+  EXPECT_FALSE(receiver_.is_current(now_));
 }
 
 struct CompleteFeedTest : FeedReceiverTest {
