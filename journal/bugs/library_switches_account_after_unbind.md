@@ -1,6 +1,6 @@
 # library_switches_account_after_unbind: after a login's account is replaced, a library continues on the other account
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -8,8 +8,9 @@ Symptom: It resolves an open order of the old account as Not live, and sends the
 
 Cause: A grant names its account, but only the FIX adapter compares it.
 
-Fix: None yet. Both libraries need a stop reason for it, which the FIX adapter must take for its own check.
+Fix: Both libraries keep the account id of each index, and stop with `ACCOUNT_CHANGED` (`kAccountChanged`) before they send or resolve anything in a
+session that names another. The FIX adapter's own check is deleted.
 
-Test: `test_library_does_not_continue_on_another_account`, an expected failure.
+Test: `test_library_does_not_continue_on_another_account`.
 
-Cost: None.
+Cost: The application needs a new client object after such a change.

@@ -41,10 +41,8 @@ void AccountSet::on_session_start(bool is_resumed) {
     create_accounts();
   }
   for (const auto& account : accounts_) {
-    if (const auto& grant = context_.client.get_grant(account->get_index()); !grant) {
+    if (!context_.client.get_grant(account->get_index())) {
       state_ = std::max(state_, State::kIncomplete);
-    } else if (grant->account_id != account->get_id()) {
-      state_ = State::kInvalid;
     }
   }
   for (const auto& account : get_valid_accounts()) {

@@ -4,13 +4,12 @@ import contextlib
 
 import pytest
 
+from kestrel_client import StopReason
 from support.risk_desk import RiskDesk
 from support.scripted_client import CppClient, PythonClient
 from support.session import get_credentials
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/library_switches_account_after_unbind.md")
 @pytest.mark.parametrize("client_class", [CppClient, PythonClient])
 def test_library_does_not_continue_on_another_account(start_exchange, client_class):
     cluster = start_exchange()
@@ -27,5 +26,4 @@ def test_library_does_not_continue_on_another_account(start_exchange, client_cla
             desk.apply_action(f"login {command}")
         while (event := client.run_command("next_event")) == "system_event":
             pass
-        if not event.startswith("stopped"):
-            pytest.fail(f"the client continued with {event!r}")
+        assert event == f"stopped {StopReason.ACCOUNT_CHANGED.value}"

@@ -53,6 +53,8 @@ const char* get_stop_message(ClientStopReason reason) {
       return "the gateway ended the session: the login was disabled";
     case ClientStopReason::kUnsupportedCluster:
       return "the gateway does not support numbered logins: upgrade the cluster to 0.4.0 or later";
+    case ClientStopReason::kAccountChanged:
+      return "the login's accounts have changed: a UserRefIdx selects another account";
   }
   return "the session has stopped";
 }

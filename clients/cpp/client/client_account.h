@@ -34,6 +34,8 @@ class alignas(64) ClientAccount {
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance(std::optional<Symbol> symbol);
 
+  /// Returns whether `grant` names another account than the earlier grants.
+  [[nodiscard]] bool is_other_account(const std::optional<soup::Grant>& grant) const;
   /// Precedes on_session_start. Without a `grant`, another client has taken the account.
   void apply_grant(const std::optional<soup::Grant>& grant, bool has_cancel_on_disconnect);
   /// The requested takeover was accepted, or the session has stopped.
@@ -185,6 +187,7 @@ class alignas(64) ClientAccount {
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::list<std::optional<Symbol>> pending_query_symbols_;  // One for each balance query.
   std::optional<soup::Grant> grant_;                        // Of the newest session.
+  AccountId account_id_ = kNoAccount;                       // Once a grant has named it.
   Epoch grant_epoch_{};            // Of the newest session that had a grant.
   Epoch epoch_{};                  // The newest known to cover the table's orders; 0 if unknown.
   std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.

@@ -31,6 +31,11 @@ OrderResolution resolve_open_order(const ClientOrder& order, bool was_unanswered
 
 }  // namespace
 
+bool ClientAccount::is_other_account(const std::optional<soup::Grant>& grant) const {
+  return grant && grant->account_id != kNoAccount && account_id_ != kNoAccount &&
+         grant->account_id != account_id_;
+}
+
 void ClientAccount::apply_grant(const std::optional<soup::Grant>& grant,
                                 bool has_cancel_on_disconnect) {
   grant_ = grant;
@@ -38,6 +43,7 @@ void ClientAccount::apply_grant(const std::optional<soup::Grant>& grant,
   if (!grant) {
     return;
   }
+  account_id_ = account_id_ == kNoAccount ? grant->account_id : account_id_;
   has_failed_mass_cancel_ = false;
   if (grant->prior_epoch > std::exchange(grant_epoch_, grant->epoch)) {
     on_other_client();

@@ -47,6 +47,7 @@ enum class ClientStopReason : std::uint8_t {
   kSessionEnded,        // Another login has taken the accounts.
   kLoginDisabled,       // An operator has disabled the login during the session.
   kUnsupportedCluster,  // The gateway is older than 0.4.0.
+  kAccountChanged,      // A UserRefIdx selects another account than in an earlier session.
 };
 
 [[nodiscard]] const char* get_stop_message(ClientStopReason reason);

@@ -244,6 +244,11 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
     on_protocol_error("Login Accepted does not match the login request", now);
     return;
   }
+  for (std::size_t index = 0; index < accounts_.size(); ++index) {
+    if (accounts_[index].is_other_account(login_grants_[index])) {
+      return stop_session(ClientStopReason::kAccountChanged, "the login's accounts have changed");
+    }
+  }
   if (!is_resumed && !apply_grants()) {
     stop_session(ClientStopReason::kSessionEnded, "another login has taken the accounts");
     return;

@@ -58,6 +58,7 @@ class Account:
         self._pending_query_symbols: deque[str | None] = deque()  # One for each balance query.
         self._min_order_id = 1  # Lower than the next only before a day's first request.
         self._grant_epoch = 0  # Of the newest session that had a grant.
+        self._account_id: int | None = None  # Once a grant has named it.
         self._epoch = 0  # The newest known to cover the table's orders; 0 if unknown.
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
         self._is_id_restart_due = False  # Waits for the previous day's orders to close.
@@ -156,11 +157,17 @@ class Account:
         """The application has seen every event so far."""
         self._table.failed_replaces.clear()
 
+    def is_other_account(self, grant: Grant | None) -> bool:
+        """Return whether `grant` names another account than the earlier grants."""
+        return grant is not None and len({self._account_id, grant.account_id} - {None}) > 1
+
     def apply_grant(self, grant: Grant | None) -> None:
         """Precedes `on_session_start`. Without a `grant`, another client has taken the account."""
         self.has_grant, self.is_moved = grant is not None, grant is None
         if grant is None:
             return
+        if self._account_id is None:
+            self._account_id = grant.account_id
         self._has_failed_mass_cancel = False
         if grant.prior_epoch > self._grant_epoch:
             self._on_other_client()

@@ -27,6 +27,7 @@ class StopReason(Enum):
     LOGIN_DISABLED = "the gateway ended the session: the login was disabled"
     UNSUPPORTED_CLUSTER = ("the gateway does not support numbered logins: "
                            "upgrade the cluster to 0.4.0 or later")
+    ACCOUNT_CHANGED = "the login's accounts have changed: a UserRefIdx selects another account"
 
 
 @dataclass(frozen=True)

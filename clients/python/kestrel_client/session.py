@@ -245,6 +245,10 @@ class Session:
         is_resumed = self._can_resume()
         if not (position == self._position if is_resumed else position.sequence_number == 1):
             raise DecodeError(f"{position} does not match the login request")
+        if any(account.is_other_account(self._login_grants.get(index))
+               for index, account in enumerate(self.accounts)):
+            self._stop_session(StopReason.ACCOUNT_CHANGED)
+            return
         if not is_resumed and not self._apply_grants():
             self._stop_session(StopReason.SESSION_ENDED)
             return

@@ -1,5 +1,6 @@
 """SoupBinTCP 3.00 framing and login packets, for both directions."""
 
+import itertools
 import string
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -57,6 +58,7 @@ class Grant(NamedTuple):
     account_index: int
     epoch: int
     prior_epoch: int  # Before the first of this client's consecutive logins.
+    account_id: int | None = None
 
 
 def make_numbered_position(run: int, number: int, is_reconnect: bool) -> SessionPosition:
@@ -71,7 +73,8 @@ def make_numbered_position(run: int, number: int, is_reconnect: bool) -> Session
 
 
 def encode_grant(grant: Grant) -> bytes:
-    return encode_packet(DEBUG, GRANT_PREFIX + b"%d,%d,%d" % grant)
+    values = [value for value in grant if value is not None]
+    return encode_packet(DEBUG, GRANT_PREFIX + b",".join(b"%d" % value for value in values))
 
 
 def decode_heartbeat_interval(payload: bytes) -> float | None:
@@ -83,8 +86,9 @@ def decode_heartbeat_interval(payload: bytes) -> float | None:
 
 def decode_grant(payload: bytes) -> Grant:
     """`payload` starts with GRANT_PREFIX. Any further fields are ignored."""
-    values = payload.removeprefix(GRANT_PREFIX).split(b",")[:3]
-    if len(values) < 3 or not all(value.isdigit() and len(value) <= 20 for value in values):
+    values = payload.removeprefix(GRANT_PREFIX).split(b",")[:4]
+    values = list(itertools.takewhile(lambda value: value.isdigit() and len(value) <= 20, values))
+    if len(values) < 3:
         raise DecodeError(f"grant packet {payload!r} is malformed")
     return Grant(*map(int, values))
 

@@ -61,7 +61,8 @@ def test_prices_convert_without_rounding():
 
 def test_grant_is_decimal_and_may_have_further_fields():
     assert soup.encode_grant(soup.Grant(255, 11, 10))[3:] == b"grant=255,11,10"
-    assert soup.decode_grant(b"grant=255,11,10,x") == (255, 11, 10)
+    assert soup.decode_grant(b"grant=255,11,10,x") == (255, 11, 10, None)
+    assert soup.decode_grant(b"grant=255,11,10,0,x") == (255, 11, 10, 0)
 
 
 @pytest.mark.parametrize("fields", [b"", b"0,1", b"0,1,", b"0,-1,0", b"0,1," + b"9" * 5000])
