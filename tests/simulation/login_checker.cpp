@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <algorithm>
+#include <utility>
 
 #include "simulation/ground_truth.h"
 
@@ -39,7 +40,11 @@ void LoginChecker::on_request_queued(const QueuedLogin& login) {
   spdlog::debug("login request: account {} token {:x} number {} reconnect {} through {}",
                 request.account_id, get_client_token(request), request.number,
                 static_cast<bool>(request.is_reconnect), request.max_sequence);
-  ++accounts_[request.account_id].unanswered_count;
+  AccountLogins& logins = accounts_[request.account_id];
+  ++logins.unanswered_count;
+  const soup::NumberedLogin numbers = get_numbers(login);
+  std::uint64_t& max_number = logins.max_requested_numbers[numbers.run];
+  max_number = std::max(max_number, numbers.number);
 }
 
 void LoginChecker::on_reply(const QueuedLogin& login, const ConditionalLoginReply& reply) {
@@ -181,7 +186,9 @@ void LoginChecker::check_refusal(const QueuedLogin& login, const ConditionalLogi
   } else {
     const bool is_older = is_older_login(numbers, get_numbers(holder->login));
     const bool is_foreign = is_foreign_reconnect(numbers, get_numbers(holder->login));
-    is_justified &= is_older || is_foreign;
+    const bool is_abandoned = may_follow_later_number(login, reply.ordinal);
+    is_justified &= is_older || is_foreign || is_abandoned;
+    count_case("sim_abandoned_takeovers_refused", is_abandoned && !is_older && !is_foreign);
     count_case("sim_older_logins_refused", is_older);
     count_case("sim_older_logins_refused_after_lost_close",
                is_older && !is_closed_at_gateway(login));
@@ -190,6 +197,19 @@ void LoginChecker::check_refusal(const QueuedLogin& login, const ConditionalLogi
   truth_.environment.checks.require(
       is_justified, Check::kLogin, "a login of account {} after login {} got \"{}\" without cause",
       request.account_id, reply.ordinal, describe_status(reply.acquire.status));
+}
+
+bool LoginChecker::may_follow_later_number(const QueuedLogin& login, LoginOrdinal ordinal) const {
+  const AccountLogins& logins = accounts_.at(login.request.account_id);
+  const soup::NumberedLogin numbers = get_numbers(login);
+  const std::ranges::subrange earlier{logins.takeovers.begin(),
+                                      logins.takeovers.upper_bound(ordinal)};
+  const bool has_lost_reply = std::cmp_less(std::ranges::distance(earlier), to_underlying(ordinal));
+  return (has_lost_reply && numbers.run != 0 &&
+          logins.max_requested_numbers.at(numbers.run) > numbers.number) ||
+         std::ranges::any_of(earlier, [&](const auto& entry) {
+           return is_older_login(numbers, get_numbers(entry.second.login));
+         });
 }
 
 void LoginChecker::on_grant(const LoginAttempt& attempt, const soup::Grant& grant) const {

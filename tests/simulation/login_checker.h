@@ -70,11 +70,15 @@ class LoginChecker {
 
   struct AccountLogins {
     std::map<LoginOrdinal, Takeover> takeovers;
+    std::map<std::uint64_t, std::uint64_t> max_requested_numbers;  // By run.
     std::uint64_t unanswered_count = 0;
   };
 
   void add_takeover(const QueuedLogin& login, const ConditionalLoginReply& reply);
   void check_refusal(const QueuedLogin& login, const ConditionalLoginReply& reply);
+  /// Returns whether the run of `login` may have had the account, through `ordinal`, with a higher
+  /// number.
+  [[nodiscard]] bool may_follow_later_number(const QueuedLogin& login, LoginOrdinal ordinal) const;
   void check_order(const Takeover& earlier, const Takeover& later) const;
   void check_succession(const Takeover& previous, const Takeover& next) const;
   void count_case(const char* name, bool is_reached = true) const;
