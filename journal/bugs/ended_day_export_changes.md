@@ -1,6 +1,6 @@
 # Two order exports of one closed day differ
 
-Status: open
+Status: fixed, in that an export says whether it is final. The rows can still grow.
 
 Found by: a model tester.
 
@@ -8,9 +8,10 @@ Symptom: A break after `day end` added two rows, and the earlier export had not 
 
 Cause: A trade can be broken until the next `day start`, and the break's events belong to the closed day.
 
-Fix: None; the manual now says when an export is final. Moving the break to the next day would change released exports, and refusing it would remove a
-documented action. The export could warn.
+Fix: The last page of an export that has not reached the next day's start at every engine has a `Kestrel-Warning`, which the command prints.
+Equal bytes would need one of three breaks of a released behavior: refusing the export after `day end`, refusing the trade break, or moving its
+events to the next day.
 
-Test: `test_export_of_a_closed_day_is_final_or_says_that_it_is_not`, an expected failure.
+Test: `test_export_says_that_a_day_is_not_final_until_the_next_one_starts`.
 
 Cost: None.

@@ -1,16 +1,19 @@
-# later_archiving_hides_late_break: A later `orders archive` hides a trade break that followed a day's archiving
+# A later `orders archive` hides a trade break that followed a day's archiving
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
 Symptom: Archive day 2 and break one of its trades. Then archive day 1, or day 2 again while a replica is down, and
-start a new generation. `orders export` of day 2 in generation 0 exits with 0, without the `broken` rows or a gap. 0.4.0
-omits every such break.
+start a new generation. `orders export` of day 2 in generation 0 exits with 0, without the `broken` rows or a gap.
 
-Cause: `run_archive_job` replaces the manifest before it copies files, and for any day. `manifest.sequence` then follows
-the break, which the archive lacks, so `describe_late_breaks` starts too late. Only engine 0's manifest is read.
+Cause: The manifest had the stream's position at the request, whatever its day, and was stored before the files. That position was also read
+after the engines' log indexes, and only engine 0's manifest was used.
 
-Fix: None yet. After a break, archive its day again until the command succeeds.
+Fix: The manifest has the archive's coverage, which is that of the archived day. A replica raises it only after it has the files, and never
+lowers it. The export uses the least coverage of all replicas of all engines, and refuses a day beyond it.
 
-Test: `test_later_archiving_does_not_hide_a_late_break` is the expected failure.
+Test: `test_later_archiving_does_not_hide_a_late_break` and `test_archiving_of_an_earlier_day_proves_nothing_about_a_later_one`.
+
+Cost: The first page of an earlier generation's export asks every replica for its manifest. A day that only 0.4.0 has archived needs
+`--allow-gaps` if this release then archives only an earlier one.

@@ -40,7 +40,11 @@ Result<> write_pages(ApiClient& client, const Endpoint& endpoint, Json values, s
       progress.report_progress(fmt::format("exported {} MB", size / 1'000'000));
     }
     if (const std::string warning = page->get_header_value(kWarningHeader); !warning.empty()) {
-      progress.report_progress(warning);
+      if (cursor.empty()) {
+        fmt::print(stderr, "warning: {}\n", warning);
+      } else {
+        progress.report_progress(warning);
+      }
       // The fault may be in this node's link to the engine.
       if (const MonotonicTime now = read_clocks().monotonic; is_waiting && now >= switch_time) {
         client.select_next_node();

@@ -319,14 +319,18 @@ Result<std::string> RecordService::serve_file_part(const ReceivedRequest& reques
   const FileExtent& extent = body->header.extent;
   // The requester has the extent from serve_file_list, so its entries are committed.
   const Genesis& genesis = runtime_.get_context().genesis;
-  const auto files = extent.location == FileLocation::kArchived
-                         ? store_->list_archived_files(get_requested_generation(request, genesis))
-                         : store_->list_local_files(extent.last_index);
-  KESTREL_RETURN_IF_ERROR(files);
-  const auto file = std::ranges::find_if(*files, [&](const RecordFile& candidate) {
+  const auto has_extent = [&](const RecordFile& candidate) {
     return candidate.kind == extent.kind && candidate.start_index == extent.start_index &&
            candidate.last_index >= extent.last_index;
-  });
+  };
+  const bool is_archived = extent.location == FileLocation::kArchived;
+  auto files = is_archived ? store_->list_archived_files(get_requested_generation(request, genesis))
+                           : store_->list_local_files(extent.last_index);
+  if (!is_archived && files && std::ranges::none_of(*files, has_extent)) {
+    files = store_->list_files(extent.last_index);  // It includes the overflow directory.
+  }
+  KESTREL_RETURN_IF_ERROR(files);
+  const auto file = std::ranges::find_if(*files, has_extent);
   if (file == files->end()) {
     return make_error("it has no file {}", extent.format_name());
   }
@@ -357,6 +361,7 @@ void RecordService::run_maintenance(const std::stop_token& stop_token) {
     }
     lock.unlock();
     store_->enforce_limit();
+    store_->spill_files(std::bind_front(&RecordService::poll_long_task, this, stop_token));
     if (read_clocks().monotonic >= repair_time) {
       store_->retry_unreadable_files();
       repair_from_peers(stop_token);
@@ -375,17 +380,33 @@ Result<> RecordService::run_archive_job(ArchiveRequest job, const std::stop_toke
   const auto end_index = reader_.find_day_end(job.day_number, *readable_index);
   lock.unlock();
   KESTREL_RETURN_IF_ERROR(end_index);
-  if (!pending_manifest_.empty()) {  // An admin node of 0.4.0 sends none.
-    KESTREL_RETURN_IF_ERROR(store_->get_catalog().store_manifest(
-        store_->get_catalog().get_directory(), pending_manifest_));
-  }
+  KESTREL_RETURN_IF_ERROR(store_pending_manifest(/*has_files=*/false));
   const ByteBuffer genesis_image =
       std::make_unique<EngineReplay>(runtime_.get_context(), runtime_.get_context().genesis)
           ->save_checkpoint();
-  return store_->archive_files(*end_index, *readable_index, genesis_image, [&] {
-    store_->enforce_limit();
-    return stop_token.stop_requested();
-  });
+  KESTREL_RETURN_IF_ERROR(
+      store_->archive_files(*end_index, *readable_index, genesis_image,
+                            std::bind_front(&RecordService::poll_long_task, this, stop_token)));
+  return store_pending_manifest(/*has_files=*/true);
+}
+
+Result<> RecordService::store_pending_manifest(bool has_files) {
+  if (pending_manifest_.empty()) {
+    return {};  // An admin node of 0.4.0 sends none.
+  }
+  ArchiveCatalog& catalog = store_->get_catalog();
+  ArchiveManifest manifest = ArchiveManifest::decode(pending_manifest_);
+  // An unreadable manifest is replaced, and proves no coverage.
+  const auto stored = catalog.find_archive(runtime_.get_context().genesis.generation);
+  manifest.coverage =
+      std::max(has_files ? manifest.coverage : ArchiveCoverage{},
+               stored && stored->archive ? stored->archive->manifest.coverage : ArchiveCoverage{});
+  return catalog.store_manifest(catalog.get_directory(), manifest.encode());
+}
+
+bool RecordService::poll_long_task(const std::stop_token& stop_token) {
+  store_->enforce_limit();
+  return stop_token.stop_requested();
 }
 
 void RecordService::repair_from_peers(const std::stop_token& stop_token) {
@@ -410,10 +431,8 @@ void RecordService::repair_from_peers(const std::stop_token& stop_token) {
     if (node == nullptr || !status) {
       continue;
     }
-    HttpPeer peer{deployment, *node, [&] {
-                    store_->enforce_limit();
-                    return stop_token.stop_requested();
-                  }};
+    HttpPeer peer{deployment, *node,
+                  std::bind_front(&RecordService::poll_long_task, this, stop_token)};
     Result<> result = repair_record(*store_, context.genesis, status->readable_index, peer);
     if (result && filling_gauge_.get_value() != 0) {
       result = copy_earlier_archives(*store_, context.genesis, peer);

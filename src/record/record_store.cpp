@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "core/directory.h"
 #include "record/entry_reader.h"
@@ -18,6 +19,19 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kFreeSpaceDivisor = 4;
 constexpr std::uint64_t kMinFreeSegmentCount = 4;
 constexpr std::size_t kCopyBatchSize = 4 << 20;
+/// Of the limit. It is above the threshold of the alert, which asks for an `orders archive`.
+constexpr std::uint64_t kSpillPercentage = 90;
+
+bool is_on_same_disk(const fs::path& path, const fs::path& other_path) {
+  struct stat status{};
+  struct stat other_status{};
+  return ::stat(path.c_str(), &status) == 0 && ::stat(other_path.c_str(), &other_status) == 0 &&
+         status.st_dev == other_status.st_dev;
+}
+
+RecordFiles list_retained_files(const fs::path& directory) {
+  return list_stored_files(directory, FileLocation::kRetained).value_or(RecordFiles{});
+}
 
 Result<> rename_durably(const fs::path& path, const fs::path& new_path) {
   if (::rename(path.c_str(), new_path.c_str()) != 0) {
@@ -83,6 +97,7 @@ RecordStore::RecordStore(const Deployment& deployment, const NodeConfig& node,
       data_directory_{node.data_directory},
       retained_directory_{data_directory_ / "record" / format_generation_name(genesis)},
       catalog_{deployment, node.id, genesis},
+      overflow_directory_{catalog_.get_directory() / ("overflow-" + format_node_name(node.id))},
       size_{metrics.add_gauge("record_bytes", "Size of the order record that is not archived")},
       limit_{metrics.add_gauge("record_limit_bytes", "At this size it keeps no more files")},
       dropped_count_{metrics.add_counter("record_dropped_files_total",
@@ -135,28 +150,31 @@ Result<bool> RecordStore::move_into_record(const std::string& name) {
 }
 
 void RecordStore::enforce_limit() {
-  const auto list_retained_files = [this] {
-    return list_stored_files(retained_directory_, FileLocation::kRetained).value_or(RecordFiles{});
-  };
   std::error_code error;
   std::uint64_t free_size = fs::space(data_directory_, error).available;
   {
     const std::scoped_lock lock{mutex_};
     if (!std::exchange(is_measured_, true)) {
-      for (const RecordFile& file : list_retained_files()) {
+      for (const RecordFile& file : list_retained_files(retained_directory_)) {
         size_.add(get_file_size(file.path));
       }
     }
-    const std::uint64_t disk_limit =
-        free_size < min_free_size_ ? 1 : (free_size + size_.get_value()) / kFreeSpaceDivisor;
-    limit_.set(!config_.is_enabled ? 0
-               : error             ? config_.quota_bytes
-                                   : std::min(config_.quota_bytes, disk_limit));
+    const std::uint64_t overflow_size = local_overflow_size_;
+    const std::uint64_t share = (free_size + size_.get_value() + overflow_size) / kFreeSpaceDivisor;
+    const bool is_disk_full = free_size < min_free_size_ || share <= overflow_size;
+    disk_limit_ = !config_.is_enabled ? 0
+                  : error             ? config_.quota_bytes
+                  : is_disk_full      ? 1
+                                      : share - overflow_size;
+    limit_.set(std::min(config_.quota_bytes, disk_limit_.load()));
   }
   if (error || free_size >= min_free_size_ / 2) {
     return;
   }
-  for (const RecordFile& file : list_retained_files()) {
+  RecordFiles files =
+      local_overflow_size_ > 0 ? list_retained_files(overflow_directory_) : RecordFiles{};
+  std::ranges::move(list_retained_files(retained_directory_), std::back_inserter(files));
+  for (const RecordFile& file : files) {
     spdlog::error("deleting {}, because the disk has only {} free bytes", file.path.native(),
                   free_size);
     free_size += get_file_size(file.path);
@@ -167,6 +185,55 @@ void RecordStore::enforce_limit() {
       break;
     }
   }
+}
+
+void RecordStore::spill_files(const std::function<bool()>& should_stop) {
+  const auto is_near_limit = [this] {
+    return config_.is_enabled && size_.get_value() > limit_.get_value() / 100 * kSpillPercentage;
+  };
+  measure_local_overflow();
+  Result<> result;
+  for (const RecordFile& file :
+       is_near_limit() ? list_retained_files(retained_directory_) : RecordFiles{}) {
+    if (!result || should_stop() || !is_near_limit()) {
+      break;
+    }
+    result = spill_file(file);
+  }
+  if (!has_spill_failed_.exchange(!result) && !result) {
+    spdlog::error("the order record cannot move files to the archive: {}", result.error().message);
+  }
+}
+
+/// A damaged file stays, because only archive_files checks that other files have its content.
+Result<> RecordStore::spill_file(const RecordFile& file) {
+  if (const std::scoped_lock lock{mutex_}; damages_.contains(file.path)) {
+    return {};
+  }
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(overflow_directory_));
+  const std::uint64_t size = get_file_size(file.path);
+  if (std::error_code error;
+      fs::space(overflow_directory_, error).available < min_free_size_ + size) {
+    return make_error("{} has no room for {} bytes", overflow_directory_.native(), size);
+  }
+  if (Result<> result =
+          add_file(overflow_directory_, file, std::bind_front(copy_content, file.path));
+      !result) {
+    return verify_file(file) == false ? Result<>{} : result;
+  }
+  remove_retained_file(file);
+  local_overflow_size_ += is_on_same_disk(overflow_directory_, data_directory_) ? size : 0;
+  return {};
+}
+
+void RecordStore::measure_local_overflow() {
+  std::uint64_t size = 0;
+  if (is_on_same_disk(overflow_directory_, data_directory_)) {
+    for (const RecordFile& file : list_retained_files(overflow_directory_)) {
+      size += get_file_size(file.path);
+    }
+  }
+  local_overflow_size_ = size;
 }
 
 Result<RecordFiles> RecordStore::list_files(std::uint64_t readable_index) {
@@ -184,13 +251,15 @@ Result<RecordFiles> RecordStore::list_local_files(std::uint64_t readable_index) 
       });
 }
 
-// A file moves from live to retained to archived, so this order misses none.
+// A file moves from live to retained to overflow to archived, so this order misses none.
 Result<RecordFiles> RecordStore::list_whole_files(std::uint64_t readable_index,
                                                   bool includes_archive) const {
   RecordFiles files{RecordFile{}};
   for (const auto& part :
        {list_live_files(data_directory_, readable_index),
         list_stored_files(retained_directory_, FileLocation::kRetained),
+        includes_archive ? list_stored_files(overflow_directory_, FileLocation::kRetained)
+                         : RecordFiles{},
         includes_archive ? list_stored_files(catalog_.get_directory(), FileLocation::kArchived)
                          : RecordFiles{}}) {
     KESTREL_RETURN_IF_ERROR(part);
@@ -279,7 +348,6 @@ Result<> RecordStore::add_file(const FileExtent& extent, const FileProducer& wri
 
 Result<> RecordStore::add_file(const fs::path& directory, const FileExtent& extent,
                                const FileProducer& write_content) {
-  const bool is_retained = extent.location == FileLocation::kRetained;
   KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
   const fs::path path = directory / extent.format_name();
   const RecordFile temporary{extent, directory / (format_node_name(node_id_) + kTemporarySuffix)};
@@ -292,7 +360,7 @@ Result<> RecordStore::add_file(const fs::path& directory, const FileExtent& exte
     return result;
   }
   const std::scoped_lock lock{mutex_};
-  size_.add(is_retained ? get_file_size(path) - old_size : 0);
+  size_.add(directory == retained_directory_ ? get_file_size(path) - old_size : 0);
   damages_.erase(path);
   return {};
 }
@@ -371,7 +439,7 @@ Result<> RecordStore::archive_file(const RecordFile& file, const RecordFiles& ar
 
 void RecordStore::remove_retained_file(const RecordFile& file) {
   const std::uint64_t size = get_file_size(file.path);
-  if (::unlink(file.path.c_str()) == 0) {
+  if (::unlink(file.path.c_str()) == 0 && file.path.parent_path() == retained_directory_) {
     const std::scoped_lock lock{mutex_};
     size_.set(size_.get_value() - std::min(size, size_.get_value()));
   }

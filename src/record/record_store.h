@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -28,7 +29,13 @@ class RecordStore {
   [[nodiscard]] Result<bool> retain_file(const std::string& name);
   /// Measures the record and its disk. If that is about to fill, deletes the oldest retained files.
   void enforce_limit();
-  [[nodiscard]] bool has_capacity() const { return size_.get_value() < limit_.get_value(); }
+  /// If the record is near its limit, moves its oldest retained files to this replica's overflow
+  /// directory in the archive. They stay retained files there, until archive_files takes them.
+  void spill_files(const std::function<bool()>& should_stop);
+  /// The record can exceed its quota while spill_files succeeds, but never its share of the disk.
+  [[nodiscard]] bool has_capacity() const {
+    return size_.get_value() < (has_spill_failed_ ? limit_.get_value() : disk_limit_.load());
+  }
   [[nodiscard]] std::uint64_t get_retained_size() const { return size_.get_value(); }
   [[nodiscard]] std::uint64_t get_size_limit() const { return limit_.get_value(); }
 
@@ -71,6 +78,8 @@ class RecordStore {
   /// Marks `file` if it is corrupt or unreadable.
   [[nodiscard]] Result<bool> verify_file(const RecordFile& file);
   [[nodiscard]] Result<> archive_file(const RecordFile& file, const RecordFiles& archived_files);
+  [[nodiscard]] Result<> spill_file(const RecordFile& file);
+  void measure_local_overflow();
   void remove_retained_file(const RecordFile& file);
 
   const RecordConfig config_;
@@ -80,6 +89,11 @@ class RecordStore {
   const std::filesystem::path data_directory_;
   const std::filesystem::path retained_directory_;
   ArchiveCatalog catalog_;
+  const std::filesystem::path overflow_directory_;
+
+  std::atomic<bool> has_spill_failed_ = false;
+  std::atomic<std::uint64_t> disk_limit_ = 0;
+  std::atomic<std::uint64_t> local_overflow_size_ = 0;  // 0 if the archive is on another disk.
 
   std::mutex mutex_;  // Guards the members below, and the writes of the metrics.
   std::map<std::filesystem::path, Damage> damages_;

@@ -15,6 +15,15 @@ struct ManifestReply {
   Flag has_manifest = false;
 };
 
+/// An archive has all of each day before `day_number`. It also has that day through `sequence`,
+/// which follows the day's end, unless that is 0.
+struct ArchiveCoverage {
+  std::uint32_t day_number = 0;
+  Sequence sequence{};
+
+  auto operator<=>(const ArchiveCoverage&) const = default;
+};
+
 /// What the export of a generation's archived days needs besides the engines' logs. A later
 /// generation can have other engines, and give its ids to other instruments and accounts.
 struct ArchiveManifest {
@@ -38,25 +47,25 @@ struct ArchiveManifest {
   /// `bytes` start with the result of encode.
   [[nodiscard]] static ArchiveManifest decode(Bytes bytes) {
     ArchiveManifest manifest;
-    load_fields(bytes, manifest.genesis_id, manifest.sequence, manifest.last_day,
-                manifest.first_day, manifest.engine_count, manifest.first_instruments,
-                manifest.instruments, manifest.firm_names, manifest.accounts);
+    load_fields(bytes, manifest.genesis_id, manifest.coverage.sequence,
+                manifest.coverage.day_number, manifest.first_day, manifest.engine_count,
+                manifest.first_instruments, manifest.instruments, manifest.firm_names,
+                manifest.accounts);
     return manifest;
   }
   [[nodiscard]] ByteBuffer encode() const {
     CheckpointWriter writer;
-    save_fields(writer, genesis_id, sequence, last_day, first_day, engine_count, first_instruments,
-                instruments, firm_names, accounts);
+    save_fields(writer, genesis_id, coverage.sequence, coverage.day_number, first_day, engine_count,
+                first_instruments, instruments, firm_names, accounts);
     return writer.take_bytes();
   }
 
   /// Returns whether an admin node wrote it. Otherwise it is derived for an archive of 0.4.0, and
-  /// has no `sequence`, `last_day`, firms or accounts.
+  /// has no `coverage`, firms or accounts.
   [[nodiscard]] bool is_complete() const { return !firm_names.empty(); }
 
   std::uint64_t genesis_id = 0;
-  Sequence sequence{};          // The archive has every break through it.
-  std::uint32_t last_day = 0;   // The day at `sequence`.
+  ArchiveCoverage coverage;     // Of the directory that has this copy.
   std::uint32_t first_day = 0;  // In which the generation began.
   std::uint32_t engine_count = 0;
   std::vector<Instrument> first_instruments;  // Of the genesis, whose placement a replay uses.

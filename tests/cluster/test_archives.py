@@ -220,25 +220,53 @@ def test_archives_on_each_host_survive_the_replacement_of_all_hosts(init_exchang
     assert desk.export_orders() == third_rows
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/order-record-gap.md")
-def test_full_record_loses_no_event_while_the_archive_has_room(start_archiving_cluster):
-    cluster = start_archiving_cluster(*SMALL_JOURNALS, f"record.quota_bytes={1 << 20}")
-    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
-    for _ in range(100):
-        session.generate_trade_reports(8000)
-        if min(cluster.fetch_metrics("engine-0", "record_dropped_files_total")) > 0:
-            pytest.fail("every replica has dropped a file of the order record")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/ended_day_export_changes.md")
-def test_export_of_a_closed_day_is_final_or_says_that_it_is_not(start_exchange):
+def test_export_says_that_a_day_is_not_final_until_the_next_one_starts(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
     match_number = execute_match(cluster)
     desk.end_day()
-    result = desk.run_command("orders export")
+    assert "day 1 is not final" in desk.run_command("orders export").stderr
     desk.run_command("trades break", match_number, "--reason=error")
-    if desk.run_command("orders export").stdout != result.stdout and not result.stderr:
-        pytest.fail("a break has added rows to the export of a closed day")
+    desk.start_day()
+    result = desk.run_command("orders export --day-number=1")
+    assert "final" not in result.stderr and result.stdout.count(",broken,") == 2
+
+
+def test_archiving_of_an_earlier_day_proves_nothing_about_a_later_one(start_archiving_cluster):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    desk.end_day()
+    desk.start_day()
+    match_number = execute_match(cluster)
+    desk.end_day()
+    desk.run_command("orders archive --day-number 1")
+    desk.run_command("trades break", match_number, "--reason=error")
+    desk.start_day()
+    restart_in_new_generation(cluster)
+    assert "no `orders archive` of it" in expect_refused_export(desk, day_number=2)
+
+
+@pytest.mark.parametrize("trigger", [None, "earlier_day", "failed_archiving"])
+def test_later_archiving_does_not_hide_a_late_break(start_exchange, trigger):
+    cluster = start_exchange(*SMALL_JOURNALS)
+    desk = RiskDesk(cluster)
+    desk.end_day()
+    desk.start_day()
+    # The break must be in a later log segment than the end of day 1.
+    open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(20_000, SYMBOLS[1])
+    open_session(cluster, 10).enter_order(1, symbol=SYMBOLS[1])
+    seller = open_session(cluster, 11)
+    match_number = seller.execute_order(1, side="S", symbol=SYMBOLS[1]).match_number
+    desk.end_day()
+    desk.run_command("orders archive --day-number 2")
+    desk.run_command("trades break", match_number, "--reason=error")
+    if trigger == "earlier_day":
+        desk.run_command("orders archive --day-number 1")
+    elif trigger == "failed_archiving":
+        cluster.nodes["engine-1-0"].kill()
+        desk.run_command("orders archive --day-number 2", expected_exit_code=1)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    rows = desk.export_orders("--day-number=2", "--generation=0", "--allow-gaps")
+    if not {"broken", "gap"} & {value for row in rows for value in row.values()}:
+        pytest.fail("the export has neither the break nor a gap")

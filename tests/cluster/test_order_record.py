@@ -11,6 +11,7 @@ from kestrel_client import Canceled, Executed, Replaced
 from kestrel_client.messages import CancelOrder, ModifyOrder, ReplaceOrder
 from kestrel_client.values import RejectReason
 from support.cluster import kill_nodes, run_kestrel
+from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.small_disk import SmallDisk
@@ -246,8 +247,41 @@ def test_upgraded_cluster_keeps_nothing_until_it_is_turned_on(init_exchange, tmp
     assert (gap["engine"], gap["first_day"], gap["last_day"]) == (0, 1, 1)
 
 
+def test_full_record_loses_no_event_while_the_archive_has_room(start_exchange):
+    quota_size = 1 << 20
+    cluster = start_exchange(*SMALL_LOGS, f"record.quota_bytes={quota_size}")
+    desk = RiskDesk(cluster)
+
+    def measure_overflow():
+        return sum(path.stat().st_size for path in cluster.directory.glob(
+            "archive/*/engine-0/overflow-engine-0-0/[0-9]*"))
+
+    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    wait_until(lambda: trade_until_trimmed(cluster, session) or measure_overflow() > quota_size
+               or max(cluster.fetch_metrics("engine-0", "record_dropped_files_total")) > 0,
+               "twice the quota")
+    assert cluster.fetch_metrics("engine-0", "record_dropped_files_total") == [0, 0, 0]
+    wait_until(lambda: max(cluster.fetch_metrics("engine-0", "record_bytes")) < quota_size)
+    desk.end_day()
+    rows = desk.export_orders()
+    check_complete_export(rows, session)
+
+    node = cluster.nodes["engine-0-0"]
+    node.kill()
+    shutil.rmtree(*cluster.directory.glob("archive/*/engine-0/overflow-engine-0-0"))
+    replace_replica(cluster, node)
+    wait_until(lambda: fetch_replica_field(desk, "gap_count") == [0] * 3, "the repair")
+
+    desk.run_command("orders archive --day-number 1")
+    assert measure_overflow() == 0
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    assert desk.export_orders("--day-number=1", "--generation=0") == rows
+
+
 def test_full_record_keeps_its_files_reports_its_gap_and_resumes_once_archived(start_exchange):
     cluster = start_exchange(*SMALL_LOGS, f"record.quota_bytes={1 << 20}")
+    (cluster.directory / "archive").symlink_to("unmounted")
     desk = RiskDesk(cluster)
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
     wait_until(lambda: trade_until_trimmed(cluster, session) or min(
@@ -264,6 +298,7 @@ def test_full_record_keeps_its_files_reports_its_gap_and_resumes_once_archived(s
 
     desk.end_day()
     desk.start_day()
+    (cluster.directory / "archive").unlink()
     desk.fetch_json("orders archive --day-number 1")
     assert fetch_replica_field(desk, "state") == ["on"] * 3
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0])

@@ -4,53 +4,39 @@
 #include "stream/trading_day.h"
 
 namespace kestrel::admin {
+namespace {
 
-ApiResult<ArchiveManifest> make_archive_manifest(Call& call) {
-  const auto copy = call.begin_read().and_then(
-      [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
-  KESTREL_RETURN_IF_ERROR(copy);
-  ArchiveManifest manifest;
-  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    manifest = ArchiveManifest::create(call.get_cluster().get_genesis(), data.get_instruments(),
-                                       data.get_market_state().engine_count);
-    manifest.sequence = copy->first_sequence;
-    manifest.last_day = data.get_market_state().day_number;
-    for (const Firm& firm : data.get_risk_settings().get_firms()) {
-      manifest.firm_names.push_back(firm.name);
-    }
-  }));
-  for (const AccountLedger& ledger : copy->ledgers) {
-    manifest.accounts.push_back({ledger.account_id, ledger.firm_id});
-  }
-  return manifest;
+auto request_manifest(const Deployment& deployment, EngineId engine_id, std::uint8_t replica_index,
+                      std::uint8_t generation) {
+  return EngineRecord{deployment, engine_id}.call_replica<ManifestReply, char>(
+      replica_index, fmt::format("{}?generation={}", kRecordManifestPath, generation));
 }
 
-ApiResult<ArchiveManifest> fetch_archive_manifest(const Deployment& deployment,
-                                                  std::uint8_t generation) {
-  const EngineRecord record{deployment, EngineId{}};  // Every engine's archive has a copy.
-  std::optional<Error> error;
-  std::string absence_cause;
-  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    const auto reply = record.call_replica<ManifestReply, char>(
-        index, fmt::format("{}?generation={}", kRecordManifestPath, generation));
-    if (!reply) {
-      error = reply.error();
-    } else if (reply->header.has_manifest) {
-      return ArchiveManifest::decode(std::as_bytes(std::span{reply->rows}));
-    } else {
-      absence_cause.assign(reply->rows.begin(), reply->rows.end());
+/// Any replica that answers can serve the export, and a failed archiving leaves them different.
+/// Returns std::nullopt if only 0.4.0 has written their archives.
+std::optional<ArchiveCoverage> fetch_least_coverage(const Deployment& deployment,
+                                                    std::uint8_t generation,
+                                                    std::size_t engine_count) {
+  std::optional<ArchiveCoverage> coverage;
+  for (const auto& reply : map_in_parallel(engine_count * kReplicaCount, [&](std::size_t index) {
+         return request_manifest(deployment, static_cast<EngineId>(index / kReplicaCount),
+                                 index % kReplicaCount, generation);
+       })) {
+    if (!reply || !reply->header.has_manifest) {
+      continue;
+    }
+    const auto manifest = ArchiveManifest::decode(std::as_bytes(std::span{reply->rows}));
+    if (manifest.is_complete()) {
+      coverage = std::min(coverage.value_or(manifest.coverage), manifest.coverage);
     }
   }
-  return error ? make_api_error(kUnavailable, "{}", error->message)
-               : make_api_error(kNotRetained, "{}", absence_cause);
+  return coverage;
 }
 
-ApiResult<std::optional<std::string>> describe_late_breaks(Call& call,
-                                                           const ArchiveManifest& manifest) {
+ApiResult<std::optional<std::string>> describe_late_breaks(Call& call, Sequence sequence) {
   constexpr std::uint64_t kChunkEventCount = 4096;
   const auto& last_sequences = call.get_cluster().get_genesis().previous_last_sequences;
-  const auto last =
-      std::ranges::find(last_sequences, get_generation(manifest.sequence), get_generation);
+  const auto last = std::ranges::find(last_sequences, get_generation(sequence), get_generation);
   bool has_next_day = false;
   bool has_break = false;
   const auto visit_events = [&](EventSpan events) {
@@ -59,8 +45,7 @@ ApiResult<std::optional<std::string>> describe_late_breaks(Call& call,
       has_break |= !has_next_day && event.type == EventType::kTradeBroken;
     }
   };
-  for (Sequence after = manifest.sequence;
-       last != last_sequences.end() && after < *last && !has_next_day;
+  for (Sequence after = sequence; last != last_sequences.end() && after < *last && !has_next_day;
        after = after + kChunkEventCount) {
     const auto result = call.get_reader().visit_range(
         {after, std::min(after + kChunkEventCount, *last)}, visit_events);
@@ -74,6 +59,62 @@ ApiResult<std::optional<std::string>> describe_late_breaks(Call& call,
     return "a trade break followed its archiving";
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+ApiResult<ArchiveManifest> make_archive_manifest(Call& call, std::uint32_t day_number) {
+  const auto copy = call.begin_read().and_then(
+      [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
+  KESTREL_RETURN_IF_ERROR(copy);
+  ArchiveManifest manifest;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    manifest = ArchiveManifest::create(call.get_cluster().get_genesis(), data.get_instruments(),
+                                       data.get_market_state().engine_count);
+    manifest.coverage = day_number < data.get_market_state().day_number
+                            ? ArchiveCoverage{day_number + 1}
+                            : ArchiveCoverage{day_number, copy->first_sequence};
+    for (const Firm& firm : data.get_risk_settings().get_firms()) {
+      manifest.firm_names.push_back(firm.name);
+    }
+  }));
+  for (const AccountLedger& ledger : copy->ledgers) {
+    manifest.accounts.push_back({ledger.account_id, ledger.firm_id});
+  }
+  return manifest;
+}
+
+ApiResult<ArchiveManifest> fetch_archive_manifest(const Deployment& deployment,
+                                                  std::uint8_t generation) {
+  std::optional<Error> error;
+  std::string absence_cause;
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    // Every engine's archive has a copy.
+    const auto reply = request_manifest(deployment, EngineId{}, index, generation);
+    if (!reply) {
+      error = reply.error();
+    } else if (reply->header.has_manifest) {
+      return ArchiveManifest::decode(std::as_bytes(std::span{reply->rows}));
+    } else {
+      absence_cause.assign(reply->rows.begin(), reply->rows.end());
+    }
+  }
+  return error ? make_api_error(kUnavailable, "{}", error->message)
+               : make_api_error(kNotRetained, "{}", absence_cause);
+}
+
+ApiResult<std::optional<std::string>> describe_missing_day_end(Call& call, std::uint8_t generation,
+                                                               std::size_t engine_count,
+                                                               std::uint32_t day_number) {
+  const auto coverage =
+      fetch_least_coverage(*call.get_cluster().load_current_deployment(), generation, engine_count);
+  if (!coverage || day_number < coverage->day_number) {
+    return std::nullopt;
+  }
+  if (day_number > coverage->day_number || coverage->sequence == Sequence{}) {
+    return "no `orders archive` of it has finished";
+  }
+  return describe_late_breaks(call, coverage->sequence);
 }
 
 ApiResult<std::vector<AccountId>> select_archived_accounts(std::span<const AccountId> account_ids,

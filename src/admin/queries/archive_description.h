@@ -5,17 +5,19 @@
 
 namespace kestrel::admin {
 
-/// Describes the current generation, as of now.
-[[nodiscard]] ApiResult<ArchiveManifest> make_archive_manifest(Call& call);
+/// Describes the current generation, for an archiving through the ended day `day_number`. The
+/// engines' log indexes for that must be read afterwards.
+[[nodiscard]] ApiResult<ArchiveManifest> make_archive_manifest(Call& call,
+                                                               std::uint32_t day_number);
 
 /// Fails unless an engine replica has this cluster's archive of the earlier `generation`.
 [[nodiscard]] ApiResult<ArchiveManifest> fetch_archive_manifest(const Deployment& deployment,
                                                                 std::uint8_t generation);
 
-/// A closed day's trades can be broken until the next day starts. Returns why the archive may lack
-/// such a break of `manifest.last_day`, or std::nullopt.
-[[nodiscard]] ApiResult<std::optional<std::string>> describe_late_breaks(
-    Call& call, const ArchiveManifest& manifest);
+/// A closed day's trades can be broken until the next day starts. Returns why the archive of the
+/// earlier `generation` may lack such a break of `day_number`, or std::nullopt.
+[[nodiscard]] ApiResult<std::optional<std::string>> describe_missing_day_end(
+    Call& call, std::uint8_t generation, std::size_t engine_count, std::uint32_t day_number);
 
 /// Returns those of a firm's current accounts that were the same accounts in the earlier
 /// `generation`: a restore voids accounts, whose ids another firm can then get. Both lists ascend.

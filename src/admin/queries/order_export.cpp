@@ -100,6 +100,8 @@ class OrderExport {
   ApiResult<> append_generation_gaps();
   ApiResult<> skip_gap(std::size_t engine_index, RecordPage& page);
   void merge_pages(const std::vector<std::optional<EventPage>>& pages, const EventFilter& filter);
+  /// Returns the page's warning, or an empty string. The last page of an export `has_ended`.
+  [[nodiscard]] std::string describe_incompleteness(bool has_ended) const;
 
   [[nodiscard]] EngineRecord get_record(std::size_t engine_index) const {
     return {*deployment_, static_cast<EngineId>(engine_index),
@@ -174,15 +176,25 @@ ApiResult<OrderPage> OrderExport::read_page() {
   const bool has_ended = is_following_
                              ? std::ranges::all_of(cursor_.engines, &EngineCursor::has_day_ended)
                              : !has_entries;
-  const auto unavailable = std::ranges::find(cursor_.engines, true, &EngineCursor::is_unavailable);
   return OrderPage{.rows = std::move(rows_),
                    .content_type = format_ == TradeFormat::kCsv ? "text/csv" : "application/jsonl",
                    .cursor = has_ended ? "" : format_cursor(cursor_),
                    .is_at_end = !has_entries,
-                   .warning = unavailable == cursor_.engines.end()
-                                  ? ""
-                                  : fmt::format("engine {} is unavailable",
-                                                unavailable - cursor_.engines.begin())};
+                   .warning = describe_incompleteness(has_ended)};
+}
+
+std::string OrderExport::describe_incompleteness(bool has_ended) const {
+  const auto unavailable = std::ranges::find(cursor_.engines, true, &EngineCursor::is_unavailable);
+  if (unavailable != cursor_.engines.end()) {
+    return fmt::format("engine {} is unavailable", unavailable - cursor_.engines.begin());
+  }
+  if (has_ended && !manifest_ &&
+      !std::ranges::all_of(cursor_.engines, &EngineCursor::has_day_ended)) {
+    return fmt::format(
+        "day {} is not final: orders or trade breaks can add rows until the next day starts",
+        cursor_.day_number);
+  }
+  return "";
 }
 
 ApiResult<> OrderExport::start_cursor() {
@@ -314,8 +326,9 @@ ApiResult<> OrderExport::append_generation_gaps() {
         "generation {} began in day {}, and earlier events are only in the archive of theirs",
         generation_, first_day));
   }
-  if (manifest_ && manifest_->last_day == cursor_.day_number) {
-    const auto description = describe_late_breaks(call_, *manifest_);
+  if (manifest_) {
+    const auto description = describe_missing_day_end(call_, cursor_.generation,
+                                                      cursor_.engines.size(), cursor_.day_number);
     KESTREL_RETURN_IF_ERROR(description);
     if (*description) {
       descriptions.push_back(**description);

@@ -310,6 +310,8 @@ ApiResult<Json> archive_record(Call& call) {
     return make_api_error(kInvalidArgument, "day_number: day {} {}", *day_number,
                           *day_number > last_day ? "has not ended" : "precedes this generation");
   }
+  auto manifest = make_archive_manifest(call, *day_number).map(&ArchiveManifest::encode);
+  KESTREL_RETURN_IF_ERROR(manifest);
   const auto deployment = call.get_cluster().load_current_deployment();
   Json engines = Json::array();
   for (const auto& index : map_in_parallel(market->engine_count, [&](std::size_t engine_index) {
@@ -319,8 +321,6 @@ ApiResult<Json> archive_record(Call& call) {
     KESTREL_RETURN_IF_ERROR(index);
     engines.push_back({{"engine", engines.size()}, {"log_index", *index}, {"replica_count", 0}});
   }
-  auto manifest = make_archive_manifest(call).map(&ArchiveManifest::encode);
-  KESTREL_RETURN_IF_ERROR(manifest);
   // A replica of 0.4.0 ignores the request's rows, but takes them for account ids.
   manifest->resize((manifest->size() + sizeof(AccountId) - 1) / sizeof(AccountId) *
                    sizeof(AccountId));
