@@ -1,16 +1,17 @@
-# break_closes_twice_killed_session: A trade break closes the session of an account that was killed twice
+# A trade break closes the session of an account that was killed twice
 
-Status: open
+Status: fixed under rule version 4.
 
 Found by: a model tester.
 
-Symptom: After two kills of an account, a break that precedes the gateway's next kill probe closes the session without a
-Broken Trade. Cancel on disconnect should then cancel the orders of the login's other accounts; that part was not run.
-0.4.0 closes the session after one kill too.
+Symptom: After two kills of an account, a break that precedes the gateway's next kill probe closes the session without a Broken Trade.
 
-Cause: Each kill raises the epoch, and `may_be_killed_with` accepts only the next epoch or the kill fence's. The gateway
-drops the break, and `check_break_count` aborts the session.
+Cause: Each kill raises the epoch, and `may_be_killed_with` accepted only the next epoch or the kill fence's. The gateway
+dropped the break, and `check_break_count` aborted the session.
 
-Fix: None yet.
+Fix: A kill leaves the engine's epoch tag at the last owner's, so the break can say how many epochs have had no owner. The gateway reports it
+if no owner has followed its session at that engine.
 
-Test: `test_killed_account_gets_its_break_after_each_kill_count` is the expected failure.
+Test: `test_killed_account_gets_its_break_after_each_kill_count`.
+
+Cost: None; the count was padding.

@@ -149,6 +149,7 @@ void Engine::set_rule_version(RuleVersion version) {
   responses_.set_rule_version(version);
   jobs_.set_rule_version(version);
   breaker_.set_rule_version(version);
+  fences_.set_rule_version(version);
   statuses_.set_rule_version(version);
   conditional_matcher_.set_rule_version(version);
   crosses_.set_rule_version(version);

@@ -71,7 +71,11 @@ void FenceHandler::complete_or_queue_fence(AccountIndex account_index,
 
 void FenceHandler::complete_fence(AccountIndex account_index, const BookJobs::Fence& fence) {
   const Terms terms = get_terms(fence);
+  const EpochTag owner_tag = accounts_.read_account(account_index).epoch_tag;
   accounts_.set_fence(account_index, terms.epoch, terms.owner, terms.cancel_on_disconnect);
+  if (fence.request.is_kill && rule_version_ >= RuleVersion::kRelease041) {
+    accounts_[account_index].epoch_tag = owner_tag;  // For BrokenExecution::ownerless_epoch_count.
+  }
   if (!fence.expects_reply) {
     return;
   }

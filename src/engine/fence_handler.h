@@ -32,6 +32,8 @@ class FenceHandler {
         steps_{steps},
         time_{time} {}
 
+  void set_rule_version(RuleVersion version) { rule_version_ = version; }
+
   [[nodiscard]] Terms get_newest_terms(AccountIndex account_index) const;
 
   /// `request.epoch` is above the account's, or repeats its kill. Restates the orders, or cancels
@@ -60,6 +62,7 @@ class FenceHandler {
   ChannelTable& channels_;
   StepQueue& steps_;
   const EntryTime& time_;  // Of the log entry that is being applied.
+  RuleVersion rule_version_ = kCurrentRuleVersion;
 };
 
 }  // namespace kestrel

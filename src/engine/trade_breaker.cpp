@@ -27,20 +27,22 @@ void TradeBreaker::break_execution(AccountId account_id, const TradeBreak& execu
                            .type = OrderEventType::kBroken,
                            .side = execution.side});
   const AccountControl& control = accounts_.read_control(index);
-  const BrokenExecution message{.side = execution.side,
-                                .liquidity = execution.liquidity,
-                                .account_id = account_id,
-                                .epoch = control.epoch,
-                                .match_number = execution.get_match_number(),
-                                .order_id = execution.order_id,
-                                .quantity = execution.quantity,
-                                .price = execution.price,
-                                .instrument_id = execution.instrument_id};
+  BrokenExecution message{.side = execution.side,
+                          .liquidity = execution.liquidity,
+                          .account_id = account_id,
+                          .epoch = control.epoch,
+                          .match_number = execution.get_match_number(),
+                          .order_id = execution.order_id,
+                          .quantity = execution.quantity,
+                          .price = execution.price,
+                          .instrument_id = execution.instrument_id};
   if (account.owner != kNoGateway) {
     channels_.send_message(make_gateway_node(account.owner), message);
   } else if (rule_version_ >= RuleVersion::kRelease041 && control.epoch != Epoch{} &&
              !control.is_outside_set) {
     // A killed account's session can be at any gateway.
+    message.ownerless_epoch_count =
+        EpochTag{control.epoch}.get_bits() - account.epoch_tag.get_bits();
     for (const auto& [peer, channel] : channels_.get_channels()) {
       if (peer.role == Role::kGateway) {
         channels_.send_message(peer, message);

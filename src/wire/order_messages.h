@@ -343,7 +343,8 @@ struct BrokenExecution {
   Quantity quantity = 0;
   Price price{};
   InstrumentId instrument_id{};
-  std::uint16_t tail_padding = 0;
+  /// Of a killed account: the engine has had no owner in this many epochs, through `epoch`.
+  std::uint16_t ownerless_epoch_count = 0;
 };
 
 /// One of the resting orders that precede a FenceReply or follow a PagedFenceReply.

@@ -6,7 +6,7 @@ import pytest
 
 from kestrel_client import (
     Accepted, AccountQueryResponse, BrokenTrade, Client, Executed, RejectReason, SessionConfig,
-    soup,
+    ouch, soup,
 )
 from kestrel_client.messages import AccountQuery
 from support.cluster import STREAM_KINDS, kill_nodes
@@ -377,3 +377,20 @@ def test_break_leaves_no_open_order_above_a_net_balance(cluster, desk):
     trader.enter_order(FULL_QUANTITY + 1, side="S", symbol=SYMBOLS[1])
     break_trade(desk, match_number)
     assert desk.fetch_json("account show 1")["open_order_count"] == 0
+
+
+@pytest.mark.parametrize("kill_count", [1, 2, 3])
+def test_killed_account_gets_its_break_after_each_kill_count(cluster, desk, kill_count):
+    buyer = open_session(cluster, reports_breaks=True)
+    buyer.enter_order(1)
+    match_number = open_session(cluster, 2, 1).execute_order(1, side="S").match_number
+    buyer.receive_report()
+    cluster.gateways[0].pause()  # So that no kill probe precedes the break.
+    for _ in range(kill_count):
+        desk.run_command("account kill 1")
+    desk.run_command("trades break", match_number, "--reason=error")
+    cluster.gateways[0].resume()
+    packet = buyer.receive_packet()
+    if packet is None or packet.packet_type != soup.SEQUENCED_DATA:
+        pytest.fail("the session was closed without a Broken Trade")
+    assert isinstance(ouch.decode_report(packet.payload), BrokenTrade)

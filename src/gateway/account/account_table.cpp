@@ -194,7 +194,7 @@ void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime c
         if (Account* const account =
                 find_account(execution.account_id, [&](const Account& candidate) {
                   return candidate.has_held(execution.epoch) ||
-                         candidate.may_be_killed_with(execution.epoch);
+                         candidate.may_be_killed_with(execution);
                 })) {
           account->on_broken_execution(engine_id, execution, engine.get_entry_time());
         }
