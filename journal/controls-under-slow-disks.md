@@ -32,9 +32,15 @@ Room does not help in `fsync` mode, with a full tmpfs, with a paused application
 Two wrong guesses delayed this. An entry counted as applied when its command began, but a kill that waits behind an upload shares the import's last entry.
 The delay was first measured without the leader's own stalls, which on a busy host were most of it.
 
-## What remains
+## The reading of the clock
 
-A limit or halt is submitted only after its reading of the clock, so trading can resume in between. With a pause of 0.1 s after the import, one limit of three
-let orders through before it applied. With 0.5 s, one of three still did, on a host with six times as many runnable threads as CPUs. No kill did: it waits in the log itself.
+A limit or halt is submitted only after its reading of the clock. At first that reading waited behind the import and counted as the control. Any
+query of the clock then stopped trading, and trading could resume before the limit arrived: it did in one run of three on an overloaded host.
+
+| Option | Result |
+|---|---|
+| The reading names the action that it is for | Needs a new parameter, and leaves the gap before the submission |
+| Apply the import in steps, between log entries | Not built. Checkpoints, backups, the journal's tail and read barriers all rely on an import being one command |
+| **The leader answers a reading at its commit** | It depends only on the entry's time and the view's offset. The control then waits in the log, like a kill |
 
 The times are from 199,000-row updates on four CPUs of a busy host.

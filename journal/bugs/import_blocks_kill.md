@@ -1,6 +1,6 @@
 # import_blocks_kill: An import delayed kills and limits while trading continued
 
-Status: fixed for kills. On an overloaded host, trading can resume briefly before a limit or halt has applied.
+Status: fixed by stopping all trading; the control itself still waits.
 
 Found by: a model, in the measurements of [imports](../bulk-changes.md).
 
@@ -9,8 +9,8 @@ limit.
 
 Cause: The sequencer applies an import as one command.
 
-Fix: Once a kill or a reading of the action clock has waited for 0.3 s, the sequencer stops trading until half a second
-after it has applied. See [the journal](../controls-under-slow-disks.md).
+Fix: Once a control has waited for 0.3 s, the sequencer stops trading until half a second after it has applied. Its reading of the
+action clock does not wait, so the control is in the log before trading resumes. See [the journal](../controls-under-slow-disks.md).
 
 Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`.
 

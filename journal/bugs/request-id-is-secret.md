@@ -1,6 +1,6 @@
 # request-id-is-secret: The repeat of a request id returns its password or token
 
-Status: open
+Status: fixed
 
 Found by: the project's records.
 
@@ -9,7 +9,10 @@ Symptom: Any operator who may issue the action and knows the id gets the secret,
 Cause: The secret is derived from the id, so that a retry can return it. The stored outcome has neither an operator nor
 a time.
 
-Fix: Not attempted. Limiting the repeat needs a larger stored outcome, and ends the documented repeat by another
-operator.
+Fix: The admin node first stores a claim with the hash of the caller's token, as the outcome of a second key. A repeat whose claim conflicts
+gets the outcome with a null secret. So does a repeat in a later generation, because a recovery from the trade journal keeps no claim.
 
-Test: `test_another_operators_repeat_does_not_return_a_password`, which is expected to fail.
+Test: `test_only_the_first_callers_repeat_returns_a_secret`, and `test_every_action_keeps_its_outcome_for_another_operator_node_and_generation`.
+
+Cost: One more commit and stored id for each such action. An action that 0.4.0 applied has no claim, so its first repeat makes one. The holders of
+`admin_token` count as one caller.

@@ -9,12 +9,12 @@ audit row. Both applied. No release has this bug.
 
 Cause: Each node selected the key by its own rows: the firm's key with the row, and the venue's without it.
 
-Fix: After generation 0, a venue's transfer without such a row first asks for the outcome under the key of the account's
-firm. A refusal that is stored there does not refuse the venue's transfer.
+Fix: After generation 0, a venue's transfer without such a row first searches the sequencer's outcomes under the key of every firm, because
+the account may have changed its firm. A refusal that is stored there does not refuse the venue's transfer. Before rule version 4, only the
+account's current firm is asked.
 
-Test: `test_venues_retry_of_a_lost_transfer_applies_once_at_a_node_without_its_row` and
-`test_firms_stored_refusal_does_not_refuse_the_venues_transfer`.
+Test: `test_venues_retry_of_a_lost_transfer_applies_once_at_a_node_without_its_row`,
+`test_venues_repeat_applies_once_after_the_account_has_changed_its_firm` and `test_firms_stored_refusal_does_not_refuse_the_venues_transfer`.
 
-Cost: After generation 0, a venue's transfer needs an account service, and one more commit if the account has a firm.
-The node asks only for the account's current firm, so a retry at a node without the row still applies again if the
-account has changed its firm in between. That case has no test.
+Cost: One round trip to the sequencer for each 32 firms. Equal transfers that a firm and the venue name alike count as one: without the row,
+the venue's own transfer and its repeat of the firm's are the same request, and applying both could pay twice.

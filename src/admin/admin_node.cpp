@@ -67,12 +67,12 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
   request.attempts.push_back({poll_time_ + 2 * kSubmitTimeout, operator_id, std::move(on_reply)});
 }
 
-void AdminNode::request_action_time(TimeHandler on_time) {
+void AdminNode::request_action_time(TimeHandler on_time, bool is_urgent) {
   if (time_handlers_.size() >= kMaxPendingCount) {
     return on_time(std::nullopt);
   }
   time_handlers_.emplace(++last_time_tag_, std::move(on_time));
-  channel_.send_message(ActionTimeRequest{.tag = last_time_tag_});
+  channel_.send_message(ActionTimeRequest{.is_urgent = is_urgent, .tag = last_time_tag_});
 }
 
 std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id) const {
@@ -141,7 +141,12 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.is_continued = --remaining_count > 0;
     if (batch.size() == 1 || (remaining_count == 0 && key.issue_time != LogTime::max())) {
       channel_.send_message(OrderedAdminRequest{
-          .uncertainty_ms = key.uncertainty_ms, .issue_time = key.issue_time, .request = request});
+          .is_urgent = key.is_urgent,
+          .repeated_firm_number = static_cast<std::uint16_t>(
+              key.repeated_firm_id == kAllFirms ? 0 : to_underlying(key.repeated_firm_id) + 1),
+          .uncertainty_ms = key.uncertainty_ms,
+          .issue_time = key.issue_time,
+          .request = request});
     } else {
       channel_.send_message(request);
     }

@@ -91,6 +91,10 @@ std::future<std::optional<LogTime>> ClusterAccess::request_action_time() {
   return future;
 }
 
+void ClusterAccess::announce_urgent_action() {
+  std::ignore = loop_.execute_task([&] { node_.announce_urgent_action(); });
+}
+
 std::optional<AdminReply> ClusterAccess::find_unconfirmed_reply(RequestId request_id) {
   std::optional<AdminReply> unconfirmed_reply;
   std::ignore =

@@ -55,6 +55,8 @@ class ClusterAccess {
   void release_audit_rows(std::span<const AuditRowKey> keys);
   /// Does not wait. As AdminNode::request_action_time.
   [[nodiscard]] std::future<std::optional<LogTime>> request_action_time();
+  /// As AdminNode::announce_urgent_action.
+  void announce_urgent_action();
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
   /// As AdminNode::find_unconfirmed_reply.

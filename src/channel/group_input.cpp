@@ -32,14 +32,18 @@ bool is_newer(const Confirmation& next, const Confirmation& previous) {
          next.own_position.index > previous.own_position.index;
 }
 
-/// A halt or a limit starts with a reading of the action clock.
-bool has_control(Bytes admin_messages) {
+bool has_urgent_message(Bytes admin_messages) {
   while (!admin_messages.empty()) {
     const Bytes message = consume_message(admin_messages);
-    if (get_message_type(message) == MessageType::kActionTimeRequest ||
-        (get_message_type(message) == MessageType::kOrderedAdminRequest &&
-         is_kill(load_value<OrderedAdminRequest>(message).request.event))) {
+    if (get_message_type(message) == MessageType::kActionTimeRequest &&
+        load_value<ActionTimeRequest>(message).is_urgent) {
       return true;
+    }
+    if (get_message_type(message) == MessageType::kOrderedAdminRequest) {
+      const auto ordered = load_value<OrderedAdminRequest>(message);
+      if (ordered.is_urgent || is_kill(ordered.request.event)) {
+        return true;
+      }
     }
   }
   return false;
@@ -124,8 +128,8 @@ replication::ProposalKind GroupInput::classify_messages(const Peer& peer, Bytes 
   if (role == (host_.node.node_id.role == Role::kEngine ? Role::kGateway : Role::kEngine)) {
     return ProposalKind::kBulk;
   }
-  return role == Role::kAdmin && has_control(messages) ? ProposalKind::kUrgent
-                                                       : ProposalKind::kControl;
+  return role == Role::kAdmin && has_urgent_message(messages) ? ProposalKind::kUrgent
+                                                              : ProposalKind::kControl;
 }
 
 bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now) {
@@ -144,6 +148,8 @@ bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockRe
     unapplied_count_ += count;
     host_.transit_timer.add_item(batch.time, messages.size());
     host_.transit_timer.finish_batch(now.wall);
+  } else if (peer.channel.peer.role == Role::kAdmin) [[unlikely]] {
+    clock_readings_.add_requests(peer.channel.peer, messages, host_.replica.get_log().get_tail());
   }
   return true;
 }

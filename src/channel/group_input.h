@@ -7,6 +7,7 @@
 
 #include "channel/channel_receiver.h"
 #include "channel/host_context.h"
+#include "channel/pending_clock_readings.h"
 
 namespace kestrel {
 
@@ -35,6 +36,7 @@ class GroupInput {
 
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
+  [[nodiscard]] PendingClockReadings& get_clock_readings() { return clock_readings_; }
 
  private:
   using ProposalKind = replication::ProposalKind;
@@ -129,6 +131,7 @@ class GroupInput {
   MonotonicTime deadline_;
   MonotonicTime tick_deadline_;
   PeerMap<Peer> peers_;
+  PendingClockReadings clock_readings_;
 };
 
 }  // namespace kestrel

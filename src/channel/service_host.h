@@ -32,6 +32,11 @@ class ServiceHost final : public Node, private ServiceMachine {
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
   [[nodiscard]] Replica& get_replica() { return replica_; }
+  /// Returns null unless this replica leads.
+  [[nodiscard]] PendingClockReadings* find_clock_readings() {
+    GroupInput* const input = find_input();
+    return input != nullptr ? &input->get_clock_readings() : nullptr;
+  }
 
  private:
   Result<> apply_command(Command command, EntryTime time) override;

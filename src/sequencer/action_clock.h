@@ -15,8 +15,12 @@ class ActionClock {
  public:
   /// Each reading is later than all earlier ones.
   [[nodiscard]] LogTime read_time(LogTime entry_time) {
-    last_reading_ = std::max(last_reading_ + Duration{1}, entry_time + offset_);
+    last_reading_ = predict_time(entry_time);
     return last_reading_;
+  }
+  /// Returns at most what read_time will return for an unapplied entry of the current view.
+  [[nodiscard]] LogTime predict_time(LogTime entry_time) const {
+    return std::max(last_reading_ + Duration{1}, entry_time + offset_);
   }
 
   void on_view_started(const ViewGap& gap) {

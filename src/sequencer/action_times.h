@@ -26,6 +26,7 @@ class ActionTimes {
   explicit ActionTimes(unsigned generation = 0) : generation_{generation} {}
 
   [[nodiscard]] LogTime read_clock(LogTime entry_time) { return clock_.read_time(entry_time); }
+  [[nodiscard]] const ActionClock& get_clock() const { return clock_; }
   void on_view_started(const ViewGap& gap);
   /// Is false for a kill, and for a request that changes no setting.
   [[nodiscard]] bool is_superseded(const AdminRequest& request, LogTime issue_time) const;

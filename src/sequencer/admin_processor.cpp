@@ -60,7 +60,10 @@ void AdminProcessor::on_message(NodeId peer, const AdminRequest& request, EntryT
 }
 
 void AdminProcessor::on_message(NodeId peer, const OrderedAdminRequest& ordered, EntryTime time) {
-  on_request(peer, ordered.request, time, ordered.issue_time, ordered.uncertainty_ms * 1ms);
+  const bool has_firm =
+      ordered.repeated_firm_number != 0 && state_.get_rule_version() >= RuleVersion::kRelease041;
+  on_request(peer, ordered.request, time, ordered.issue_time, ordered.uncertainty_ms * 1ms,
+             has_firm ? static_cast<FirmId>(ordered.repeated_firm_number - 1) : kAllFirms);
 }
 
 void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, EntryTime time) {
@@ -78,7 +81,8 @@ void AdminProcessor::on_message(NodeId /*peer*/, const AuditRowRelease& release,
 }
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, EntryTime time,
-                                std::optional<LogTime> issue_time, Duration uncertainty) {
+                                std::optional<LogTime> issue_time, Duration uncertainty,
+                                FirmId repeated_firm_id) {
   Batch& batch = batches_[peer];
   if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
     batch.push_back(request);
@@ -92,7 +96,7 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, EntryT
                                  .request_date = get_expiry_date(request, time.wall),
                                  .request_id_high = request.request_id_high};
   active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time,
-                                issue_time, uncertainty});
+                                issue_time, uncertainty, repeated_firm_id});
   XXH3_64bits_reset(hash_state_.get());
   resume_request();
 }
@@ -168,6 +172,16 @@ const CompletedRequest* AdminProcessor::find_confirmed_outcome(OutcomeRequest re
   return outcome != nullptr && commands_.is_confirmed(outcome->sequence, outcome->engine_mask)
              ? outcome
              : nullptr;
+}
+
+bool AdminProcessor::has_accepted_request(const RequestIdentity& identity) const {
+  const CompletedRequest* request = request_log_.find_request(
+      {.request_id = identity.request_id, .request_id_high = identity.request_id_high});
+  if (const PendingWithdrawal* const pending = withdrawals_.find_withdrawal(identity.request_id)) {
+    request = &pending->request;
+  }
+  return request != nullptr && request->status == kOk &&
+         request->request_hash == identity.request_hash;
 }
 
 std::vector<KillAuditRow> AdminProcessor::list_kill_audit_rows(AuditRowKey first,
@@ -247,7 +261,8 @@ void AdminProcessor::check_part(std::size_t index) {
 
 // Only a batch of one request can be refused here, or be a withdrawal or a market open.
 void AdminProcessor::apply_part(std::size_t index) {
-  const auto event = validate_admin_request(active_->batch[index], state_);
+  const auto event =
+      validate_admin_request(active_->batch[index], state_, active_->repeated_firm_id);
   if (!event) {
     KESTREL_ASSERT(!active_->dry_run, "the dry run missed status {}", event.error());
     return complete_active_request(event.error());

@@ -14,6 +14,7 @@
 #include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
 #include "sequencer/trade_breaks.h"
+#include "wire/outcome_messages.h"
 
 namespace kestrel {
 
@@ -49,8 +50,11 @@ class AdminProcessor {
   void close_market();
 
   [[nodiscard]] const RequestLog& get_request_log() const { return request_log_; }
+  [[nodiscard]] const ActionClock& get_action_clock() const { return action_times_.get_clock(); }
   /// Returns null unless the id has an outcome that no engine has yet to apply.
   [[nodiscard]] const CompletedRequest* find_confirmed_outcome(OutcomeRequest request) const;
+  /// Returns whether the request has applied, or is a pending withdrawal.
+  [[nodiscard]] bool has_accepted_request(const RequestIdentity& identity) const;
   /// As KillAuditRows::list_rows, with the outcomes.
   [[nodiscard]] std::vector<KillAuditRow> list_kill_audit_rows(AuditRowKey first,
                                                                std::size_t limit) const;
@@ -70,9 +74,10 @@ class AdminProcessor {
     Batch& batch;
     CompletedRequest outcome;
     AccountIndex existing_account_count = 0;
-    EntryTime time;                     // Of the log entry.
-    std::optional<LogTime> issue_time;  // Only of an OrderedAdminRequest.
-    Duration uncertainty{};             // Of `issue_time`.
+    EntryTime time;                       // Of the log entry.
+    std::optional<LogTime> issue_time;    // Only of an OrderedAdminRequest.
+    Duration uncertainty{};               // Of `issue_time`.
+    FirmId repeated_firm_id = kAllFirms;  // See OrderedAdminRequest.
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;
@@ -83,7 +88,8 @@ class AdminProcessor {
   };
 
   void on_request(NodeId peer, const AdminRequest& request, EntryTime time,
-                  std::optional<LogTime> issue_time = std::nullopt, Duration uncertainty = {});
+                  std::optional<LogTime> issue_time = std::nullopt, Duration uncertainty = {},
+                  FirmId repeated_firm_id = kAllFirms);
 
   void hash_part(std::size_t index);
   void check_part(std::size_t index);

@@ -357,7 +357,8 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
 }  // namespace
 
 tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminRequest& request,
-                                                                const ExchangeState& state) {
+                                                                const ExchangeState& state,
+                                                                FirmId repeated_firm_id) {
   const Operator* const requester = find_requester(request, state);
   if (requester == nullptr) {
     return tl::unexpected{kOperatorRevoked};
@@ -372,7 +373,11 @@ tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminReque
   if (status != kOk) {
     return tl::unexpected{status};
   }
-  record_blocking_party(event, *requester, state);
+  const Operator firm_operator{.firm_id = repeated_firm_id};
+  const bool is_firms_request =
+      to_underlying(repeated_firm_id) < state.get_risk_settings().get_firms().size() &&
+      check_firm_scope(firm_operator, request, state) == kOk;
+  record_blocking_party(event, is_firms_request ? firm_operator : *requester, state);
   return event;
 }
 

@@ -7,9 +7,10 @@
 
 namespace kestrel {
 
-/// Returns the complete event that `request` asks for, or why `state` does not allow it.
+/// Returns the complete event that `request` asks for, or why `state` does not allow it. A kill
+/// or suspension within the firm `repeated_firm_id` counts as that firm's; see OrderedAdminRequest.
 [[nodiscard]] tl::expected<StreamEvent, RequestStatus> validate_admin_request(
-    const AdminRequest& request, const ExchangeState& state);
+    const AdminRequest& request, const ExchangeState& state, FirmId repeated_firm_id = kAllFirms);
 
 [[nodiscard]] inline bool is_market_open(const StreamEvent& event) {
   return event.type == EventType::kMarketChanged &&

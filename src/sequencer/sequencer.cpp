@@ -116,6 +116,21 @@ void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& tran
   }
 }
 
+void Sequencer::answer_outcome_search(const Datagram& datagram, Transport& transport) const {
+  Bytes payload = datagram.payload;
+  const auto search = consume_value<OutcomeSearch>(payload);
+  if (!search) {
+    return;
+  }
+  OutcomeSearchReply reply{.tag = search->tag, .last_sequence = state_.get_last_sequence()};
+  for (auto identity = consume_value<RequestIdentity>(payload);
+       identity && !admin_.has_accepted_request(*identity);
+       identity = consume_value<RequestIdentity>(payload)) {
+    ++reply.index;
+  }
+  transport.send(datagram.source, kOutcomeSearchReplyKind, to_bytes(reply), {});
+}
+
 // Leaves in `messages` those that follow an unfinished request.
 void Sequencer::apply_messages(Bytes& messages) {
   while (!messages.empty() && !admin_.has_unfinished_request()) {

@@ -28,6 +28,8 @@ void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
     host_.on_datagram(datagram, now);
   } else if (datagram.kind == MessageKind::kOutcomeRequest && get_replica().is_serving()) {
     sequencer_.answer_outcome_request(datagram, transport_);
+  } else if (datagram.kind == kOutcomeSearchKind && get_replica().is_serving()) {
+    sequencer_.answer_outcome_search(datagram, transport_);
   } else if (datagram.kind == kVersionReplyKind) {
     const auto version = upgrade_poll_.on_reply(datagram, now.monotonic);
     if (version && get_replica().is_leader()) {
@@ -52,8 +54,10 @@ void SequencerNode::on_flush(ClockReading now) {
   }
   const StreamRole backup_role =
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
-  const LogProgress progress{replica.get_applied_index() - (has_unfinished_command() ? 1 : 0),
-                             replica.get_leader_progress(now)};
+  const std::uint64_t finished_index =
+      replica.get_applied_index() - (has_unfinished_command() ? 1 : 0);
+  const LogProgress progress{finished_index, replica.get_leader_progress(now)};
+  answer_unapplied_clock_readings(finished_index);
   if (replica.is_blocked() != stream_server_->is_trading_blocked()) [[unlikely]] {
     stream_server_->set_trading_blocked(replica.is_blocked());
     spdlog::warn(replica.is_blocked() ? "stopping trading, because a control cannot apply in time"
@@ -63,6 +67,20 @@ void SequencerNode::on_flush(ClockReading now) {
                           replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role,
                           progress);
   report_errors();
+}
+
+void SequencerNode::answer_unapplied_clock_readings(std::uint64_t finished_index) {
+  PendingClockReadings* const readings = host_.find_clock_readings();
+  if (readings == nullptr) {
+    return;
+  }
+  const ActionClock& clock = sequencer_.get_admin_processor().get_action_clock();
+  while (const auto reading = readings->take_unapplied_reading(
+             finished_index, get_replica().get_log().get_commit_index())) {
+    const ActionTimeReply reply{.tag = reading->tag,
+                                .time = clock.predict_time(reading->entry_time)};
+    transport_.send(reading->peer, kActionTimeReplyKind, to_bytes(reply), {});
+  }
 }
 
 void SequencerNode::report_errors() {

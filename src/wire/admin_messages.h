@@ -15,7 +15,8 @@ namespace kestrel {
 /// Reads the clock by which the sequencer orders actions. See ActionTimes.
 struct ActionTimeRequest {
   MessageType type = MessageType::kActionTimeRequest;
-  std::array<std::uint8_t, 7> padding{};
+  Flag is_urgent = false;  // It announces an urgent OrderedAdminRequest that waits for a read.
+  std::array<std::uint8_t, 6> padding{};
   std::uint64_t tag = 0;  // Echoed.
 };
 
@@ -33,7 +34,11 @@ struct ActionTimeReply {
 /// the closed market, which follows every trade that the action allows.
 struct OrderedAdminRequest {
   MessageType type = MessageType::kOrderedAdminRequest;
-  std::array<std::uint8_t, 3> padding{};
+  /// Trading stops while it waits behind a long command, as for a kill. It changes no result.
+  Flag is_urgent = false;
+  /// One more than the FirmId of the firm whose lost request this repeats, or 0. Under rule version
+  /// 4, a kill or suspension then counts as that firm's.
+  std::uint16_t repeated_firm_number = 0;
   /// It may have been issued this much after `issue_time`, and supersedes the actions up to then.
   std::uint32_t uncertainty_ms = 0;
   /// When its caller issued it, by ActionTimeReply::time. The default stands for its commit.

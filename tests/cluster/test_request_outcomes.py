@@ -61,6 +61,18 @@ def fetch_balance(desk, account_id, *options):
     return desk.fetch_json("account balance", account_id, *options)["balance"]
 
 
+def make_repeat_reply(reply):
+    return {key: value for key, value in reply.items()
+            if key not in IMPORT_SUMMARY_KEYS} | {"duplicate": True}
+
+
+def remove_secrets(reply):
+    result = reply | {key: None for key in ("password", "token") if key in reply}
+    if "created_logins" in reply:
+        result["created_logins"] = [remove_secrets(login) for login in reply["created_logins"]]
+    return result
+
+
 def execute_match(cluster, quantity=1, **fields):
     open_session(cluster, 1).enter_order(quantity, **fields)
     return open_session(cluster, 2).execute_order(quantity, side="S", **fields).match_number
@@ -80,9 +92,7 @@ def test_every_action_keeps_its_outcome_for_another_operator_node_and_generation
                 for action in ACTIONS]
     replies = [alice.fetch_json(request, format_url_option(cluster, "admin-0"))
                for request in requests]
-    expected_replies = [
-        {key: value for key, value in reply.items() if key not in IMPORT_SUMMARY_KEYS}
-        | {"duplicate": True} for reply in replies]
+    expected_replies = [remove_secrets(make_repeat_reply(reply)) for reply in replies]
 
     def check_repeats():
         sequence = desk.fetch_last_sequence()
@@ -310,20 +320,51 @@ def test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore(cluster,
     assert fetch_balance(desk, 1) == "999900.0000"
 
 
-@pytest.mark.xfail(reason="repeated_firm_kill_becomes_the_venues", raises=pytest.fail.Exception,
-                   strict=True)
-def test_firm_can_end_its_kill_that_the_venue_has_repeated(cluster, desk, tmp_path):
+def test_venues_repeat_applies_once_after_the_account_has_changed_its_firm(cluster, desk, tmp_path):
+    for index in range(40):  # More than one search's page.
+        assert post_action(cluster.nodes["admin-0"], "firm create", {"name": f"F{index}"})[0] == 200
     operator = create_firm_operator(desk)
-    command = "account kill 1 --request-id kill-1"
+    command = "account deposit 1 100 --request-id wire-1"
     cluster.run_command("backup", tmp_path / "backup")
     operator.run_command(command)
+    restore_backup(cluster, tmp_path / "backup")
+    reply = operator.fetch_json(command)
+    desk.run_command("account set-firm 1 F0")
+    assert desk.fetch_json(command) == reply | {"duplicate": True}
+    assert fetch_balance(desk, 1) == "1000100.0000"
+
+
+@pytest.mark.parametrize("group, action, subject", [
+    ("account", "kill", "1"), ("firm", "kill", "NORTH"), ("firm", "suspend", "NORTH")])
+def test_firm_can_end_its_kill_that_the_venue_has_repeated(cluster, desk, tmp_path, group, action,
+                                                           subject):
+    operator = create_firm_operator(desk)
+    command = f"{group} {action} {subject} --request-id"
+    cluster.run_command("backup", tmp_path / "backup")
+    operator.run_command(command, "kill-1")
     cluster.run_command("down")
     start_new_generation(cluster, "--source", tmp_path / "backup/sequencer")
-    desk.run_command(command)
-    status, body = post_action(cluster.nodes["admin-0"], "account reinstate", {"account_id": 1},
-                               operator.token)
-    if status != 200:
-        pytest.fail(body["error"])
+    desk.run_command("account deposit 2 1 --request-id wire-1")  # It waits for the audit record.
+    desk.run_command(command, "kill-1")
+    operator.run_command(f"{group} reinstate {subject}")
+    desk.run_command(command, "kill-2")
+    operator.expect_refusal("forbidden", f"{group} reinstate {subject}")
+
+
+@pytest.mark.parametrize("action", [
+    "login create PAIR 3", "login reset-password U00001", "operator create carol --role risk",
+    "operator reset-token dave", "account import {path}"])
+def test_only_the_first_callers_repeat_returns_a_secret(cluster, desk, tmp_path, action):
+    path = tmp_path / "accounts.csv"
+    path.write_text("account_id,balance,logins\n5002,7,ALGO\n")
+    alice, bob, _ = (desk.create_operator(name, "admin") for name in ("alice", "bob", "dave"))
+    command = f"{action.format(path=path)} --request-id {uuid.uuid4()}"
+    reply = make_repeat_reply(alice.fetch_json(command, format_url_option(cluster, "admin-0")))
+    assert remove_secrets(reply) != reply
+    option = format_url_option(cluster, "admin-1")
+    for caller in (bob, desk):
+        assert caller.fetch_json(command, option) == remove_secrets(reply)
+    assert alice.fetch_json(command, option) == reply
 
 
 def test_void_sequence_is_refused_as_a_bound(cluster, desk, tmp_path):

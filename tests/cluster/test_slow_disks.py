@@ -112,13 +112,14 @@ def test_operators_control_reaches_the_log_before_its_reads_are_answered(cluster
     operator.run_command("day show")  # The admin node learns of the token.
     leader = cluster.find_leader("sequencer")
 
-    def count_readings():
-        return run_kestrel("journal", "log", leader.data_directory).stdout.count("type=action_time")
+    def has_announcement():
+        return "type=control_announcement" in run_kestrel("journal", "log",
+                                                          leader.data_directory).stdout
 
-    desk.run_command("account deposit 1 1")  # Syncs the log with the earlier readings.
-    reading_count = count_readings()
+    desk.run_command("account deposit 1 1")  # Syncs the log with the earlier entries.
+    assert not has_announcement()
     cluster.set_fault_rules("sequencer", {"kinds": ["barrier_request"], "drop": 1})
     command = operator.start_command("market halt")
-    wait_until(lambda: count_readings() > reading_count, "a reading of the action clock")
+    wait_until(has_announcement, "the control's announcement")
     cluster.set_fault_rules("sequencer")
     command.communicate()

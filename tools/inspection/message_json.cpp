@@ -228,7 +228,9 @@ Json describe_fields(const OrderedAdminRequest& ordered) {
   return describe_fields(ordered.request);
 }
 
-Json describe_fields(const ActionTimeRequest& /*request*/) { return {{"type", "action_time"}}; }
+Json describe_fields(const ActionTimeRequest& request) {
+  return {{"type", request.is_urgent ? "control_announcement" : "action_time"}};
+}
 
 Json describe_fields(const AuditRowPart& part) {
   return {{"type", "audit_row_part"}, {"request_key", format_request_key(part.key.request_id)}};

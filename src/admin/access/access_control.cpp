@@ -7,6 +7,8 @@
 namespace kestrel::admin {
 namespace {
 
+constexpr Duration kClockAuthenticationTimeout = 100ms;
+
 bool is_admin_token(const Deployment& deployment, std::string_view token) {
   return contains_token(list_admin_tokens(deployment), token);
 }
@@ -67,11 +69,11 @@ ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
   return false;
 }
 
-/// A control, or the `action time` before it, first waits for reads, which an import delays. The
-/// sequencer stops trading meanwhile only if a kill or a reading of its clock waits in its log.
-void announce_control(const Endpoint& endpoint, ClusterAccess& cluster) {
-  if (endpoint.is_control() || endpoint.group_name == "action") {
-    std::ignore = cluster.request_action_time();
+/// A control can first wait for reads, which an import delays. The sequencer stops trading
+/// meanwhile only if it knows of the control.
+void announce_control(const Endpoint& endpoint, const Operator& caller, ClusterAccess& cluster) {
+  if (endpoint.is_urgent() && check_permission(endpoint, caller)) {
+    cluster.announce_urgent_action();
   }
 }
 
@@ -86,7 +88,7 @@ bool is_issued_token(const Deployment& deployment, std::string_view token) {
 ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRequest& request,
                                       ClusterAccess& cluster) {
   if (is_admin_token(cluster.get_initial_deployment(), request.token)) {
-    announce_control(endpoint, cluster);
+    announce_control(endpoint, Caller{}, cluster);
     return Caller{};
   }
   std::optional<Caller> caller;
@@ -98,11 +100,23 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
   const auto reader = cluster.acquire_reader();
   KESTREL_RETURN_IF_ERROR(reader);
   KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
-  if (caller && caller->role > OperatorRole::kViewer) {
-    announce_control(endpoint, cluster);
+  if (caller) {
+    announce_control(endpoint, *caller, cluster);
+  }
+  // `action time` precedes each control and reveals only a clock, so it does not wait for an
+  // import.
+  const bool has_bounded_wait = caller && endpoint.group_name == "action";
+  if (has_bounded_wait) {
+    (*reader)->set_cancellation([deadline = read_clocks().monotonic + kClockAuthenticationTimeout] {
+      return read_clocks().monotonic >= deadline;
+    });
   }
   if (!caller || !endpoint.is_kill_switch()) {
     const auto sequence = (*reader)->fetch_last_sequence();
+    (*reader)->set_cancellation({});
+    if (!sequence && has_bounded_wait) {
+      return *caller;
+    }
     KESTREL_RETURN_IF_ERROR(sequence);
     KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, *sequence, set_caller));
   }

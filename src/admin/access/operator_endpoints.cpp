@@ -56,6 +56,7 @@ ApiResult<Json> submit_new_token(Call& call, Operator change, bool is_new) {
   const SecretKey& key = keys[variant_index < 2 ? 0 : variant_index - 2];
   const std::string token = derive_operator_token(key, name, request_id);
   change.token_hash = hash_token(token);
+  call.require_secret_claim(trim_text(name));
   return submit_change(call, change, is_new).map([&](Json result) {
     result.update(Json{{"name", trim_text(name)}, {"token", token}});
     return result;

@@ -25,6 +25,7 @@ ApiResult<Json> import_accounts(Call& call) {
                             "request_id: its repeat returns the passwords, so it needs 32 random "
                             "hexadecimal digits or a UUID");
     }
+    call.require_secret_claim("");
     call.await_completion([plan](Call& completed_call, Json& fields) {
       return plan->add_passwords(completed_call, fields).map([] { return true; });
     });

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/actions/firm_repeats.h"
 #include "admin/audit/audit_record.h"
 
 namespace kestrel::admin {
@@ -21,21 +22,6 @@ bool has_credentials(std::span<const AdminRequest> batch) {
   });
 }
 
-// Returns the name of the firm of the call's account, or "" if the account has none or is unknown.
-ApiResult<std::string> fetch_account_firm(Call& call) {
-  std::string name;
-  const auto sequence = call.fetch_ledger().and_then([&](const LedgerSnapshot& snapshot) {
-    return call.visit_reference_data([&](const ReferenceData& data) {
-      name = trim_text(data.get_risk_settings().get_firm(snapshot.ledger.firm_id).name);
-    });
-  });
-  std::ignore = call.take_submission();  // Releases the reader.
-  if (!sequence && sequence.error().kind.http_status != kUnknownAccount.http_status) {
-    return tl::unexpected{sequence.error()};
-  }
-  return name;
-}
-
 }  // namespace
 
 ApiResult<Json> ActionAttempt::poll_result() {
@@ -43,6 +29,9 @@ ApiResult<Json> ActionAttempt::poll_result() {
     if (!(this->*step_)()) {
       return Call::retry_later();
     }
+  }
+  if (result_ && !may_return_secret_) {
+    remove_secrets(*result_);
   }
   return result_;
 }
@@ -136,17 +125,19 @@ void ActionAttempt::record_attempt() {
   const Caller& caller = call_->get_caller();
   key_ = make_request_key(request_id, caller.get_firm_text());
   if (!caller.has_firm()) {
-    key_ = call_->get_cluster()
-               .get_lost_requests()
-               .find_key(request_id, submission_.batch)
-               .value_or(key_);
+    ClusterAccess& cluster = call_->get_cluster();
+    if (const auto name = cluster.get_lost_requests().find_firm(request_id, submission_.batch)) {
+      key_ = make_request_key(request_id, *name);
+      key_.repeated_firm_id = find_known_firm(cluster, *name);
+    }
     record_["request_key"] = format_request_key(key_.id);
   }
   // This node has no row of a lost transfer, but the firm, or the venue at a node with the row, may
   // have repeated one under the firm's key. A venue's transfer then asks for that outcome first.
   if (venue_key_ && venue_key_->id == key_.id) {
     venue_key_.reset();
-    const ApiResult<std::string> firm_name = fetch_account_firm(*call_);
+    const ApiResult<std::string> firm_name = find_transfer_firm(*call_, submission_.batch);
+    std::ignore = call_->take_submission();  // Releases the reader.
     if (!firm_name) {
       result_ = tl::unexpected{firm_name.error()};
       return record_outcome();
@@ -156,6 +147,7 @@ void ActionAttempt::record_attempt() {
       venue_key_->is_repeat_only = true;
     }
   }
+  key_.is_urgent = endpoint_.is_urgent();
   key_.issue_time = issue_time_->time;
   key_.uncertainty_ms = issue_time_->uncertainty_ms;
   if (endpoint_.is_kill_switch()) {
@@ -211,6 +203,19 @@ bool ActionAttempt::check_standby_is_current() {
   return true;
 }
 
+bool ActionAttempt::check_secret_claim() {
+  if (const std::optional<bool> is_owner = secret_claim_->poll_ownership()) {
+    may_return_secret_ = *is_owner;
+    begin_submission();
+  } else if (has_timed_out()) {
+    result_ = tl::unexpected{call_->get_cluster().describe_timeout(key_.id)};
+    record_outcome();
+  } else {
+    return false;
+  }
+  return true;
+}
+
 bool ActionAttempt::check_reply() {
   const std::optional<AdminReply> reply = reply_->get_reply();
   const auto make_caller_key = [&] {
@@ -229,6 +234,11 @@ bool ActionAttempt::check_reply() {
   if (reply && reply->status == RequestStatus::kOk) {
     (*result_)["sequence"] = reply->sequence;
     (*result_)["duplicate"] = reply->refused_index != key_.attempt_id;
+    // A recovery from the trade journal keeps an action, but not its claim.
+    if (reply->sequence != Sequence{} &&
+        get_generation(reply->sequence) != call_->get_cluster().get_genesis().generation) {
+      may_return_secret_ = false;
+    }
   } else if (reply && reply->status == RequestStatus::kRequestIdConflict &&
              submission_.has_next_variant) {
     run_handler();
@@ -374,6 +384,11 @@ void ActionAttempt::run_handler() {
 
 void ActionAttempt::begin_submission() {
   deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+  if (submission_.secret_subject && !secret_claim_) {
+    secret_claim_.emplace(*call_, *submission_.secret_subject);
+    step_ = &ActionAttempt::check_secret_claim;
+    return;
+  }
   step_ = &ActionAttempt::check_reply;
   send_submission();
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "admin/actions/issue_time.h"
+#include "admin/actions/secret_claim.h"
 #include "admin/api/call.h"
 #include "admin/api/endpoints.h"
 #include "admin/audit/audit_mirror.h"
@@ -45,6 +46,7 @@ class ActionAttempt {
   bool check_lost_requests();
   bool check_attempt_record();
   bool check_standby_is_current();
+  bool check_secret_claim();
   bool check_reply();
   bool check_outcome_record();
   bool check_completion();
@@ -84,6 +86,8 @@ class ActionAttempt {
   /// Set while a transfer first asks for the outcome of the firm's or the venue's equal one.
   std::optional<RequestKey> venue_key_;
   Submission submission_;
+  std::optional<SecretClaim> secret_claim_;
+  bool may_return_secret_ = false;
   std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
   MonotonicTime standby_wait_time_;      // The start of the current wait for the standby.
   ActionPosition awaited_position_;

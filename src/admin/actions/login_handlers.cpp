@@ -55,6 +55,7 @@ ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential
   request.event = make_event(EventType::kCredentialChanged, kNoAccount, credential);
   std::vector batch{request};
   append_bindings(call, batch);
+  call.require_secret_claim(trim_text(credential.username));
   auto result = submit_login_batch(call, batch);
   KESTREL_RETURN_IF_ERROR(result);
   (*result)["username"] = trim_text(credential.username);

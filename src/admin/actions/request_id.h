@@ -23,6 +23,8 @@ struct RequestKey {
   LogTime issue_time = LogTime::max();  // See OrderedAdminRequest.
   std::uint32_t uncertainty_ms = 0;     // Likewise.
   bool is_repeat_only = false;          // See AdminRequest.
+  bool is_urgent = false;               // See OrderedAdminRequest.
+  FirmId repeated_firm_id = kAllFirms;  // Likewise.
 
   [[nodiscard]] AuditRowKey get_row_key() const { return {id, id_high, attempt_id}; }
 };

@@ -23,9 +23,10 @@ struct Submission {
       std::function<ApiResult<Json>(ApiResult<Json> result, std::span<const ImportFinding>)>;
 
   std::vector<AdminRequest> batch;
-  SubjectFormatter format_subject;  // It outlives the handler.
-  bool has_next_variant = false;    // See Call::select_variant.
-  bool is_repeat_only = false;      // See AdminRequest.
+  SubjectFormatter format_subject;            // It outlives the handler.
+  bool has_next_variant = false;              // See Call::select_variant.
+  bool is_repeat_only = false;                // See AdminRequest.
+  std::optional<std::string> secret_subject;  // If the result has a secret. See SecretClaim.
   CompletionCheck check_completion;
   ResultHandler complete_result;
 
@@ -87,6 +88,8 @@ class Call : public Arguments {
   }
   /// Makes this variant only ask for the outcome of an earlier attempt with the same batch.
   void restrict_to_repeat() { submission_.is_repeat_only = true; }
+  /// The result has a password or token of `subject`, which only the first caller's token gets.
+  void require_secret_claim(std::string_view subject) { submission_.secret_subject = subject; }
   /// Also releases the reader, whose socket a waiting action does not need.
   [[nodiscard]] Submission take_submission() {
     reader_.reset();

@@ -98,6 +98,11 @@ struct Endpoint {
                                 "update"};
     return std::ranges::count(kNames, name) > 0;
   }
+  /// A control that can forbid or cancel orders. Trading stops while it waits behind an import.
+  [[nodiscard]] bool is_urgent() const {
+    return is_control() && name != "break" && name != "revoke" && name != "start" &&
+           name != "unrestrict";
+  }
 };
 
 struct EndpointGroup {

@@ -6,13 +6,13 @@
 
 namespace kestrel::admin {
 
-std::optional<RequestKey> LostRequests::find_key(const std::string& request_id,
-                                                 std::span<const AdminRequest> batch) const {
+std::optional<std::string> LostRequests::find_firm(const std::string& request_id,
+                                                   std::span<const AdminRequest> batch) const {
   const std::lock_guard lock{mutex_};
   for (auto [entry, end] = entries_.equal_range(request_id); entry != end; ++entry) {
     const RequestKey key = make_request_key(request_id, entry->second.firm_name);
     if (compute_batch_hash(key.id, batch) == entry->second.request_hash) {
-      return key;
+      return entry->second.firm_name;
     }
   }
   return std::nullopt;

@@ -19,9 +19,9 @@ class LostRequests {
  public:
   explicit LostRequests(const Genesis& genesis) : genesis_{genesis} {}
 
-  /// Returns the firm's key if `batch` under `request_id` is one of these actions.
-  [[nodiscard]] std::optional<RequestKey> find_key(const std::string& request_id,
-                                                   std::span<const AdminRequest> batch) const;
+  /// Returns the firm's name if `batch` under `request_id` is one of these actions.
+  [[nodiscard]] std::optional<std::string> find_firm(const std::string& request_id,
+                                                     std::span<const AdminRequest> batch) const;
   /// Returns whether this has every record that the node had at `time`. If not, ends
   /// wait_for_query.
   [[nodiscard]] bool check_is_current(MonotonicTime time);

@@ -10,7 +10,7 @@
 #include "stream/client/ledger_transfer.h"
 #include "stream/client/reference_loader.h"
 #include "wire/exposure_messages.h"
-#include "wire/sequencer_messages.h"
+#include "wire/outcome_messages.h"
 
 namespace kestrel::admin {
 
@@ -90,6 +90,10 @@ class ClusterReader {
   /// Returns the final outcomes that the sequencer reports within a short time.
   [[nodiscard]] std::map<RequestId, CompletedRequest> fetch_outcomes(
       std::span<const OutcomeRequest> requests);
+  /// Returns the index of the first of `requests` that the sequencer has accepted as of at least
+  /// `min_sequence`, or their count. Requires rule version 4.
+  [[nodiscard]] ApiResult<std::size_t> find_accepted_request(
+      std::span<const RequestIdentity> requests, Sequence min_sequence);
 
  private:
   /// Each engine answers at its own time.
@@ -105,7 +109,7 @@ class ClusterReader {
   std::vector<NodeId> fetch_exposure_pages(
       const std::map<NodeId, std::span<const AccountId>>& account_ids,
       const ExposurePageHandler& on_page);
-  void send_to_sequencers(MessageKind kind, Bytes request);
+  void send_to_sequencers(MessageKind kind, Bytes request, Bytes body = {});
   /// Alternates between `poll` and `on_datagram` until one of them sets `progress_` to kComplete.
   ApiResult<> run_exchange(const char* source_name, const std::function<void(MonotonicTime)>& poll,
                            MessageKind reply_kind,

@@ -138,6 +138,7 @@ TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
     for (int count = 0; count < 2; ++count) {
       admin.channel->send_message(
           OrderedAdminRequest{.request = {.event = {.type = EventType::kDeposit}}});
+      admin.channel->send_message(ActionTimeRequest{});
       network_.run_for(700ms);
     }
     EXPECT_EQ(count_blocked_replicas(), 0);
@@ -148,12 +149,13 @@ TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
     network_.run_for(550ms);
     EXPECT_EQ(count_blocked_replicas(), 0);
   };
-  check_control(ActionTimeRequest{});
+  check_control(ActionTimeRequest{.is_urgent = true});
+  check_control(OrderedAdminRequest{.is_urgent = true});
   check_control(OrderedAdminRequest{.request = {.event = {.type = EventType::kAccountKilled}}});
 
   set_long_commands(true);
   admin.channel->send_message(OrderedAdminRequest{});
-  admin.channel->send_message(ActionTimeRequest{});
+  admin.channel->send_message(ActionTimeRequest{.is_urgent = true});
   network_.run_for(350ms);
   EXPECT_EQ(count_blocked_replicas(), kReplicaCount) << "the two share an entry";
 }
