@@ -13,11 +13,13 @@ constexpr std::size_t kRequestsPerStep = 600;
 constexpr NodeId kGateway = make_gateway_node(GatewayId{0});
 
 struct Recording {
-  explicit Recording(const RecordedLoadConfig& config = {}) : load{config} {
-    load.send_requests(kRequestCount, kRequestsPerStep);
+  explicit Recording(const RecordedLoadConfig& config = {},
+                     std::size_t requests_per_step = kRequestsPerStep)
+      : load{config} {
+    load.send_requests(kRequestCount, requests_per_step);
     warmup_end_time = load.get_time();
     warmup_gateway_request_count = load.get_gateway_request_count();
-    load.send_requests(kRequestCount, kRequestsPerStep);
+    load.send_requests(kRequestCount, requests_per_step);
   }
 
   RecordedLoad load;
@@ -56,6 +58,12 @@ void time_gateway(benchmark::State& state, Recording& recording) {
 }
 
 void replay_gateway(benchmark::State& state) { time_gateway(state, get_recording()); }
+
+/// Most accounts are not in the cache, and most reads hold one request.
+void replay_cold_gateway(benchmark::State& state) {
+  static Recording recording{{.account_count = 100'000, .gateway_count = 4}, 100};
+  time_gateway(state, recording);
+}
 
 void replay_gateway_with(benchmark::State& state, void (*change_genesis)(Genesis&)) {
   Recording recording{{.change_genesis = change_genesis}};
@@ -134,6 +142,7 @@ void set_options(benchmark::internal::Benchmark* benchmark) {
 }
 
 BENCHMARK(replay_gateway)->Apply(set_options);
+BENCHMARK(replay_cold_gateway)->Apply(set_options);
 BENCHMARK_CAPTURE(replay_gateway_with, net_mode, set_net_mode)->Apply(set_options);
 BENCHMARK_CAPTURE(replay_gateway_with, position_limits, set_position_limits)->Apply(set_options);
 BENCHMARK_CAPTURE(replay_gateway_with, instrument_limits, set_instrument_limits)
