@@ -222,17 +222,15 @@ class RingScanner {
   }
   void set_probe(std::size_t index, RingProbe probe) { probes_[index] = probe; }
 
-  /// Reads every ring before it branches on any, so that their cache misses overlap. Returns
-  /// whether one has a record.
+  /// Returns whether a ring has a record. The CPU predicts that none has, so their cache misses
+  /// overlap.
   bool scan() {
     std::size_t count = 0;
-    std::uint32_t difference = UINT32_MAX;
-    for (const RingProbe& probe : probes_) {
-      difference = std::min(difference, compare_sequence(probe));
-    }
-    for (std::uint32_t index = 0; difference == 0 && index < probes_.size(); ++index) {
-      ready_indexes_[count] = index;
-      count += compare_sequence(probes_[index]) == 0 ? 1 : 0;
+    for (std::uint32_t index = 0; const RingProbe& probe : probes_) {
+      if (has_record(probe)) [[unlikely]] {
+        ready_indexes_[count++] = index;
+      }
+      ++index;
     }
     ready_count_ = count;
     return count > 0;
@@ -243,10 +241,9 @@ class RingScanner {
   }
 
  private:
-  static std::uint32_t compare_sequence(RingProbe probe) {
+  static bool has_record(RingProbe probe) {
     return static_cast<std::uint32_t>(
-               std::atomic_ref{*probe.header}.load(std::memory_order_relaxed)) ^
-           probe.sequence;
+               std::atomic_ref{*probe.header}.load(std::memory_order_relaxed)) == probe.sequence;
   }
 
   std::vector<RingProbe> probes_;
