@@ -9,6 +9,11 @@ namespace {
 using State = HeldBookSide::State;
 
 constexpr std::size_t kMaxIdleBucketCount = 256;
+constexpr std::size_t kMaxScannedCount = 16;
+
+HeldBookSide get_enter_side(const ClientRequest& enter) {
+  return {State::kKnown, {enter.symbol, is_buy(enter.side)}};
+}
 
 HeldBookSide merge_sides(HeldBookSide left, HeldBookSide right) {
   if (left.state == State::kNone || right.state == State::kNone) {
@@ -31,8 +36,23 @@ boost::container::static_vector<BookSide, 2> list_selected_sides(const ClientReq
 
 }  // namespace
 
+bool ConflictIndex::has_enter(const auto& predicate) const {
+  return std::ranges::any_of(holds_.get_requests(), [&](const HeldRequest& held) {
+    return held.request.type == RequestType::kEnter && predicate(held);
+  });
+}
+
 void ConflictIndex::add_request(HeldRequest& held, std::optional<BookSide> original_side) {
   const ClientRequest& request = held.request;
+  if (!is_indexed_ && request.type == RequestType::kEnter) {
+    highest_order_id_ = std::max(highest_order_id_, request.order_id);
+    held.book_side = get_enter_side(request);
+    if (holds_.get_requests().size() > kMaxScannedCount) {
+      index_enters();
+    }
+    return;
+  }
+  index_enters();
   if (request.type >= RequestType::kCancel) {
     OrderEntry& entry = orders_[request.order_id];
     (entry.reduction_count++ == 0
@@ -53,6 +73,9 @@ void ConflictIndex::add_request(HeldRequest& held, std::optional<BookSide> origi
 }
 
 void ConflictIndex::remove_request(const HeldRequest& held) {
+  if (!is_indexed_) {
+    return;
+  }
   const ClientRequest& request = held.request;
   if (request.type >= RequestType::kCancel) {
     OrderEntry& entry = orders_.at(request.order_id);
@@ -68,7 +91,12 @@ void ConflictIndex::remove_request(const HeldRequest& held) {
   }
 }
 
+// The requests of a queue that is not empty are added again, and a scan would find them early.
 void ConflictIndex::clear() {
+  highest_order_id_ = {};
+  if (!std::exchange(is_indexed_, !holds_.get_requests().empty())) {
+    return;
+  }
   orders_.clear();
   if (orders_.bucket_count() > kMaxIdleBucketCount) {
     orders_.rehash(0);
@@ -76,7 +104,6 @@ void ConflictIndex::clear() {
   prices_.clear();
   mass_cancels_.clear();
   ambiguous_count_ = 0;
-  highest_order_id_ = {};
 }
 
 bool ConflictIndex::has_conflict(OrderId order_id, BookSide side, Price price) const {
@@ -85,16 +112,25 @@ bool ConflictIndex::has_conflict(OrderId order_id, BookSide side, Price price) c
 }
 
 bool ConflictIndex::has_order_request(BookSide side) const {
+  if (!is_indexed_) {
+    return has_enter([&](const HeldRequest& held) { return held.book_side.side == side; });
+  }
   const auto entry = prices_.lower_bound({side, Price{}});
   return entry != prices_.end() && entry->first == side;
 }
 
 bool ConflictIndex::is_order_named(OrderId order_id) const {
+  if (!is_indexed_) {
+    return has_enter([&](const HeldRequest& held) { return held.request.order_id == order_id; });
+  }
   const auto entry = orders_.find(order_id);
   return entry != orders_.end() && entry->second.request_count > 0;
 }
 
 HeldRequest* ConflictIndex::find_first_reduction(OrderId order_id) const {
+  if (!is_indexed_) {
+    return nullptr;
+  }
   const auto entry = orders_.find(order_id);
   return entry == orders_.end() || entry->second.reduction_count == 0
              ? nullptr
@@ -106,7 +142,8 @@ bool ConflictIndex::is_mass_cancel_covered(const ClientRequest& request) const {
                              [this](BookSide side) { return has_mass_cancel(side); });
 }
 
-std::vector<Symbol> ConflictIndex::list_selected_symbols(const ClientRequest& mass_cancel) const {
+std::vector<Symbol> ConflictIndex::list_selected_symbols(const ClientRequest& mass_cancel) {
+  index_enters();
   std::vector<Symbol> symbols;
   const Symbol first_symbol = mass_cancel.has_symbol ? mass_cancel.symbol : Symbol{};
   for (auto entry = prices_.lower_bound({{first_symbol, false}, Price{}});
@@ -119,9 +156,19 @@ std::vector<Symbol> ConflictIndex::list_selected_symbols(const ClientRequest& ma
   return symbols;
 }
 
+void ConflictIndex::index_enters() {
+  if (!std::exchange(is_indexed_, true)) {
+    holds_.visit_requests([this](HeldRequest& held) {
+      if (held.request.type == RequestType::kEnter) {
+        add_order_request(held, std::nullopt);
+      }
+    });
+  }
+}
+
 void ConflictIndex::add_order_request(HeldRequest& held, std::optional<BookSide> original_side) {
   const ClientRequest& request = held.request;
-  held.book_side = {State::kKnown, {request.symbol, is_buy(request.side)}};
+  held.book_side = get_enter_side(request);
   if (request.type == RequestType::kReplace) {
     OrderEntry& original = orders_[request.original_order_id];
     ++original.request_count;
@@ -165,6 +212,12 @@ bool ConflictIndex::has_mass_cancel(BookSide side) const {
 
 bool ConflictIndex::has_crossing_order(BookSide side, Price price) const {
   const BookSide opposite{side.symbol, !side.is_buy};
+  if (!is_indexed_) {
+    return has_enter([&](const HeldRequest& held) {
+      return held.book_side.side == opposite &&
+             (side.is_buy ? held.get_limit_price() <= price : held.get_limit_price() >= price);
+    });
+  }
   const auto entry = prices_.lower_bound({opposite, side.is_buy ? Price{} : price});
   return entry != prices_.end() && entry->first == opposite &&
          (!side.is_buy || entry->second <= price);

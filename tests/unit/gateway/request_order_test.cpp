@@ -55,6 +55,28 @@ TEST_F(RequestOrderTest, ReductionWaitsForAHeldOrderThatCrossesItsOrder) {
       ElementsAre("canceled 2 10 U", "accepted 3 10", "executed 1 10@100", "executed 3 10@100"));
 }
 
+class HeldOrderCountTest : public RequestOrderTest, public testing::WithParamInterface<int> {};
+
+// ConflictIndex scans a short queue, and indexes a long one.
+TEST_P(HeldOrderCountTest, OnlyReductionsWithoutAConflictOvertake) {
+  genesis.accounts[0].balance = Money{2000};
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 5), make_buy(2, 10, 100, kEngine1Symbol), make_buy(3, 1, 90),
+                          make_sell(4, 1, 102));
+  delay_engine(1);
+  client.send_requests(make_cancel(2), make_buy(5, 10));
+  for (int index = 0; index < GetParam(); ++index) {
+    client.send_requests(make_buy(6 + index, 1, 90));
+  }
+  EXPECT_THAT(
+      client.execute_requests(make_cancel(4), make_cancel(1), make_cancel(5), make_cancel(3)),
+      ElementsAre("canceled 4 1 U", "canceled 3 1 U"));
+  EXPECT_THAT(release_engine(client),
+              testing::IsSupersetOf({"executed 1 5@100", "canceled 5 5 U"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, HeldOrderCountTest, testing::Values(0, 15, 16, 17));
+
 TEST_F(RequestOrderTest, ReplaceDoesNotTakeThePriorityOfAHeldOrder) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
