@@ -78,14 +78,43 @@ Result<> parse_request(const CsvRow& row, ScheduledRequest& request) {
 /// Reads the requests that TraceConverter wrote.
 class TraceSource final : public RequestSource {
  public:
-  explicit TraceSource(FileStream file) : file_{std::move(file)}, next_request_{read_request()} {}
+  explicit TraceSource(FileStream file) : file_{std::move(file)} {
+    std::ranges::generate(requests_, [this] { return read_request(); });
+  }
 
-  [[nodiscard]] RunTime get_next_time() const override { return next_request_.time; }
-  ScheduledRequest take_request(const OrderView& /*orders*/) override {
-    return std::exchange(next_request_, read_request());
+  [[nodiscard]] RunTime get_next_time() const override { return peek_request(0).time; }
+  ScheduledRequest take_request(const OrderView& orders) override {
+    prefetch_orders(orders);
+    return std::exchange(requests_[taken_count_++ % requests_.size()], read_request());
   }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 2;
+
+  [[nodiscard]] const ScheduledRequest& peek_request(std::size_t distance) const {
+    return requests_[(taken_count_ + distance) % requests_.size()];
+  }
+
+  /// Each step of a client's lookup is a cache miss, which would delay the sends of a wave.
+  void prefetch_orders(const OrderView& orders) const {
+    const auto prefetch_order = [&](std::size_t distance, LookupStep step) {
+      const ScheduledRequest& request = peek_request(distance);
+      if (request.time == kNever) {
+        return;
+      }
+      if (request.action == Action::kCancel || step != LookupStep::kOrder) {
+        orders.prefetch_order(request.account_slot, request.order_id, step);
+      }
+      if (request.action == Action::kReplace && step != LookupStep::kAccount) {
+        orders.prefetch_order(request.account_slot, request.original_order_id, step);
+      }
+    };
+    orders.prefetch_slot(peek_request(requests_.size() - 1).account_slot);
+    prefetch_order(3 * kPrefetchDistance, LookupStep::kAccount);
+    prefetch_order(2 * kPrefetchDistance, LookupStep::kOrderId);
+    prefetch_order(kPrefetchDistance, LookupStep::kOrder);
+  }
+
   ScheduledRequest read_request() {
     ScheduledRequest request;
     if (std::fread(&request, sizeof(request), 1, file_.get()) != 1) {
@@ -96,7 +125,8 @@ class TraceSource final : public RequestSource {
   }
 
   FileStream file_;
-  ScheduledRequest next_request_;
+  std::array<ScheduledRequest, 8 * kPrefetchDistance> requests_;  // The next ones, as a ring.
+  std::size_t taken_count_ = 0;
 };
 
 class TraceConverter {
