@@ -18,6 +18,9 @@ using gateway::EngineLink;
 constexpr Duration kPeriodicTaskInterval = 5ms;
 // While nothing waits for the periodic tasks, they wake a sleeping gateway this much later.
 constexpr Duration kIdleTaskDelay = 45ms;
+// Orders wait for a slice of a scan of the accounts. Each slice of comparisons costs datagrams.
+constexpr Duration kUsageSliceInterval = 250us;
+constexpr Duration kComparisonSliceInterval = 1ms;
 // Held requests are checked for timeouts at this interval, in slices of this many accounts.
 constexpr Duration kHoldTimerInterval = 50us;
 constexpr std::size_t kHoldTimerAccountCount = 16;
@@ -101,6 +104,9 @@ void Gateway::on_poll(ClockReading now) {
   server_.run_timers();
   if (now.monotonic >= periodic_task_time_) [[unlikely]] {
     run_periodic_tasks();
+  }
+  if (now.monotonic - usage_slice_time_ >= kUsageSliceInterval) [[unlikely]] {
+    scan_accounts();
   }
 }
 
@@ -474,7 +480,6 @@ void Gateway::flush_engines() {
 }
 
 void Gateway::run_periodic_tasks() {
-  const Duration delay = std::min(now_.monotonic - periodic_task_time_, kIdleTaskDelay);
   periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
   health_.run_timers(now_.monotonic);
   server_.sample_accept_queue();
@@ -485,9 +490,19 @@ void Gateway::run_periodic_tasks() {
   order_id_lookups_.run_timers();
   labels_.expire_labels(now_.monotonic);
   withdrawals_.decide_requests();
-  reconciler_.start_comparisons(kPeriodicTaskInterval + delay);
-  usage_monitor_.visit_accounts(kPeriodicTaskInterval + delay);
   publish_status();
+}
+
+// A slice is proportional to the time since the previous one, so a sleeping gateway keeps up.
+void Gateway::scan_accounts() {
+  const auto start_slice = [this](MonotonicTime& slice_time) {
+    return std::min(now_.monotonic - std::exchange(slice_time, now_.monotonic),
+                    kPeriodicTaskInterval + kIdleTaskDelay);
+  };
+  usage_monitor_.visit_accounts(start_slice(usage_slice_time_));
+  if (now_.monotonic - comparison_slice_time_ >= kComparisonSliceInterval) {
+    reconciler_.start_comparisons(start_slice(comparison_slice_time_));
+  }
 }
 
 void Gateway::publish_status() {

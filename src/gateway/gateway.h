@@ -123,6 +123,7 @@ class Gateway final : public Node,
   void renew_stamps();
   void flush_engines();
   void run_periodic_tasks();
+  void scan_accounts();
   void publish_status();
 
   NodeContext node_;
@@ -146,6 +147,8 @@ class Gateway final : public Node,
   gateway::SessionTable& sessions_ = server_.get_sessions();
   MonotonicTime hold_timer_deadline_;
   MonotonicTime periodic_task_time_;
+  MonotonicTime usage_slice_time_;
+  MonotonicTime comparison_slice_time_;
   bool has_started_ = false;  // It has joined the stream and opened every channel once.
   StageTimer risk_check_timer_;
   Metric& channel_reset_count_;

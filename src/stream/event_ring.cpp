@@ -3,6 +3,7 @@
 #include <emmintrin.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/heap.h"
 #include "stream/send_array.h"
@@ -19,16 +20,29 @@ void copy_without_caching(EventSpan events, StreamEvent* destination) {
   }
 }
 
+/// Each probe is a cache miss, and a partition's sequences are spread almost evenly. So the search
+/// interpolates first, and bisects only if that does not converge.
 EventSpan find_suffix(EventSpan events, Sequence sequence) {
+  constexpr int kMaxInterpolationCount = 8;
   if (events.empty() || sequence < events.front().sequence || sequence > events.back().sequence) {
     return {};
   }
-  const std::size_t index = sequence - events.front().sequence;
-  if (index < events.size() && events[index].sequence == sequence) {
-    return events.subspan(index);
+  std::size_t low = 0;
+  std::size_t high = events.size() - 1;
+  for (int count = 0;
+       high - low > 1 && events[low].sequence != sequence && events[high].sequence != sequence;
+       ++count) {
+    const double fraction =
+        count < kMaxInterpolationCount
+            ? static_cast<double>(sequence - events[low].sequence) /
+                  static_cast<double>(events[high].sequence - events[low].sequence)
+            : 0.5;
+    const std::size_t index = std::clamp<std::size_t>(
+        low + std::llround(fraction * static_cast<double>(high - low)), low + 1, high - 1);
+    (events[index].sequence <= sequence ? low : high) = index;
   }
-  const EventSpan suffix = get_events_after(events, sequence - 1);
-  return suffix.front().sequence == sequence ? suffix : EventSpan{};
+  const std::size_t index = events[low].sequence == sequence ? low : high;
+  return events[index].sequence == sequence ? events.subspan(index) : EventSpan{};
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ class EventRing {
   void prefault_memory();
 
   /// Returns the event `sequence` and those that follow it in memory, or an empty span. Takes
-  /// constant time if the sequences are consecutive, and a binary search otherwise.
+  /// constant time if the sequences are consecutive, and logarithmic time otherwise.
   [[nodiscard]] EventSpan find_events(Sequence sequence) const;
 
  private:

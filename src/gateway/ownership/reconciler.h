@@ -14,7 +14,8 @@ class Reconciler {
   Reconciler(const AccountContext& context, const AccountTable& accounts, StreamSubscriber& stream,
              Ownership& ownership);
 
-  /// Spreads one comparison of each account over reconcile_interval. Call it every `period`.
+  /// Spreads one comparison of each account over reconcile_interval. `period` is the time since
+  /// the previous call.
   void start_comparisons(Duration period);
   void compare_ledger(Account& account, const AccountLedger& ledger);
   void on_mismatch(Account& account, Sequence expected_sequence);

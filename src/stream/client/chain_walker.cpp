@@ -9,6 +9,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kStepsPerWalk = 8;  // The cost of completing a walk, or of requesting a page.
+/// Orders wait for a poll, and nothing waits for a background walk.
+constexpr std::size_t kStepsPerBackgroundEvent = 8;
 
 }  // namespace
 
@@ -92,7 +94,7 @@ void ChainWalker::run_ready_walks(std::size_t max_step_count) {
     const auto entry = walks_.find(ready_walk_ids_.back());
     if (entry != walks_.end()) {
       step += walk_retention(entry->second, max_step_count - step);
-      if (step == max_step_count) {
+      if (step >= max_step_count) {
         return;
       }
     }
@@ -109,10 +111,11 @@ void ChainWalker::run_ready_walks(std::size_t max_step_count) {
   }
 }
 
-/// Returns the number of events visited.
+/// Returns the number of steps used.
 std::size_t ChainWalker::walk_retention(Walk& walk, std::size_t max_count) const {
+  const std::size_t steps_per_event = walk.max_attempt_count == 0 ? kStepsPerBackgroundEvent : 1;
   std::size_t count = 0;
-  for (; count < max_count && !walk.range.is_empty(); ++count) {
+  for (; count < max_count && !walk.range.is_empty(); count += steps_per_event) {
     const EventSpan events = retention_.find_events(walk.range.last);
     if (events.empty()) {
       break;

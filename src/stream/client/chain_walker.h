@@ -36,7 +36,8 @@ class ChainWalker {
 
   /// Walks the account's events in `range`, whose `last` is one of them or 0. The callbacks run in
   /// later calls of on_reply and on_poll. The walk fails at a trimmed or lost event, or once
-  /// `max_attempt_count` requests in a row have brought no event.
+  /// `max_attempt_count` requests in a row have brought no event. With 0, it is a background
+  /// walk, which reads only retention and visits fewer events in each poll.
   WalkId start_walk(AccountId account_id, SequenceRange range, EventVisitor visit_event,
                     CompletionHandler on_completion, std::uint32_t max_attempt_count = UINT32_MAX);
   /// Does nothing if the walk has ended.

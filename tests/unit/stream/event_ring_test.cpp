@@ -29,5 +29,19 @@ TEST(EventRingTest, FindsExactlyTheNewestEventsOfDenseAndSparseStreams) {
   }
 }
 
+TEST(EventRingTest, FindsEventsWhoseSequencesAreSpreadUnevenly) {
+  std::vector<StreamEvent> events;
+  for (std::uint64_t number = 1; number <= 5'000; ++number) {
+    events.push_back({Sequence{2 * number * number * number * number}});
+  }
+  events.push_back({Sequence{UINT64_MAX - 1}});
+  EventRing ring{events.size()};
+  ring.append_events(events);
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    ASSERT_EQ(ring.find_events(events[index].sequence).size(), events.size() - index);
+    ASSERT_TRUE(ring.find_events(events[index].sequence - 1).empty()) << index;
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
