@@ -1,16 +1,16 @@
-# replica_stays_failed_after_read_error: a running replica stays `failed` after a transient read error of its log
+# replica_stays_failed_after_read_error: a running replica stayed `failed` after a transient read error of its log
 
-Status: open
+Status: fixed
 
 Found by: the simulator.
 
 Symptom: Simulator seeds 5245 and 5694 did not become healthy after the fault `group_read_failure` had ended. Nothing was lost.
 
-Cause: Only a starting replica repeats a failed read. A replay or truncation in a running one fails it, as in 0.4.0.
+Cause: Only a starting replica repeated a failed read. In a running one, a read for a replay, a truncation or a checkpoint's installation ended it until a restart.
 
-Fix: None yet. The simulator's repair of that fault restarts the replicas, as an operator must, so no seed checks that one rejoins by itself;
-`IoErrorTest` does for a start. A reviewing model did not accept that restart as equally strict.
+Fix: Such a replica leaves its group, as after a failed write, and repeats the read every 100 ms in the background. It changes nothing meanwhile, so it is still
+intact when it rejoins. A lasting error still needs a restart, at which the peers' copies can replace the data.
 
-Test: None marked as expected to fail.
+Test: `IoErrorTest.RunningReplica*`. The simulator's repair of `group_read_failure` no longer restarts the replicas.
 
 Cost: None.

@@ -89,7 +89,9 @@ bool Applier::apply_batch(std::size_t max_bytes) {
   const std::uint64_t end_offset = get_cursor().offset + max_bytes;
   Bytes entries = iterator_.read_entries();
   if (entries.empty()) [[unlikely]] {
-    group_.failure = iterator_.take_error();
+    if (auto error = iterator_.take_error()) {
+      log_.record_read_error(get_cursor().index, std::move(*error));
+    }
     return false;
   }
   std::size_t count = std::min(log_.get_commit_index() - get_cursor().index, kMaxBatchSize);
@@ -262,10 +264,8 @@ void Applier::advance_checkpoint() {
     group_.metrics.checkpoints.add();
     digests_.on_digest(group_.replica_index,
                        {.index = image_->get_position().index, .hash = image_->hash});
-  } else if (is_command_unfinished_) {
+  } else if (is_command_unfinished_ || !finish_installation()) {
     return;
-  } else {
-    group_.check_result(finish_installation());
   }
   stored_indexes_.push_back(image_->get_position().index);
   phase_ = Phase::kIdle;
@@ -282,22 +282,25 @@ void Applier::retry_checkpoint() {
   }
 }
 
-Result<> Applier::finish_installation() {
-  image_ = std::move(received_image_);
-  const LogPosition position = image_->get_position();
+/// Returns false after a failed read, and may then be repeated.
+bool Applier::finish_installation() {
+  const LogPosition position = received_image_->get_position();
   // A new leader may have extended the log meanwhile, and those entries were acknowledged.
   if (log_.has_position(position)) {
     log_.advance_commit_index(position.index);
   } else {
-    log_.reset_to_checkpoint(*image_);
+    log_.reset_to_checkpoint(*received_image_);
   }
   if (get_cursor().index < position.index) {
-    KESTREL_RETURN_IF_ERROR(iterator_.seek_and_wait(position.index));
-    image_->load_into(state_machine_);
+    if (!log_.seek_and_wait(iterator_, position.index)) {
+      return false;
+    }
+    received_image_->load_into(state_machine_);
     group_.metrics.installed_checkpoints.add();
     spdlog::info("{}: installed the leader's checkpoint at index {}", group_.name, position.index);
   }
-  return {};
+  image_ = std::move(received_image_);
+  return true;
 }
 
 void Applier::trim_log(LogDemand demand) {

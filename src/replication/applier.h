@@ -76,7 +76,7 @@ class Applier {
   void advance_checkpoint();
   void store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase);
   void retry_checkpoint();
-  [[nodiscard]] Result<> finish_installation();
+  [[nodiscard]] bool finish_installation();
 
   GroupContext& group_;
   ReplicatedLog& log_;

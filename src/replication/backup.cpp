@@ -137,7 +137,7 @@ bool Backup::store_entry(const StoredEntry& entry, const LogPosition& position) 
     if (log_.has_position(position)) {
       return check_history(position);
     }
-    if (!group_.check_result(log_.truncate_suffix(position.index - 1))) {
+    if (!log_.truncate_suffix(position.index - 1)) {
       return false;
     }
   }

@@ -184,7 +184,7 @@ class Replica {
   void retry_startup(Error error, Duration delay);
   void check_digests();
   void on_failure();
-  [[nodiscard]] const Error* find_write_error() const;
+  [[nodiscard]] const Error* find_disk_error() const;
   void suspend_while_disk_fails();
   [[nodiscard]] replication::Readiness assess_readiness() const;
   void leave_group();

@@ -54,6 +54,9 @@ void ReplicatedLog::poll() {
   if (foreign_marker_ && state_.is_voter()) [[unlikely]] {
     store_.move_marker(std::exchange(foreign_marker_, nullptr));
   }
+  if (get_read_error()) [[unlikely]] {
+    read_retry_.poll(base_index_, group_.active_time);
+  }
   tail_age_.observe_tail(get_last_position(), group_.now.monotonic);
   if (backlog_) {
     backlog_->observe_tail(get_tail(), std::min(get_synced_index(), group_synced_index_),
@@ -128,17 +131,27 @@ void ReplicatedLog::on_context(const LogCursor& cursor) {
   advance_commit_index(std::min(cursor.context.commit_index, cursor.index));
 }
 
-Result<> ReplicatedLog::truncate_suffix(std::uint64_t last_kept_index) {
+bool ReplicatedLog::seek_and_wait(LogIterator& iterator, std::uint64_t index) {
+  const Result<> result = iterator.seek_and_wait(index);
+  if (!result) {
+    record_read_error(index, result.error());
+  }
+  return result.has_value();
+}
+
+bool ReplicatedLog::truncate_suffix(std::uint64_t last_kept_index) {
   KESTREL_ASSERT(last_kept_index >= commit_index_, "last_kept_index {} < commit index {}",
                  last_kept_index, commit_index_);
-  group_.metrics.truncations.add();
   LogIterator end{store_};
-  KESTREL_RETURN_IF_ERROR(end.seek_and_wait(last_kept_index));
+  if (!seek_and_wait(end, last_kept_index)) {
+    return false;
+  }
+  group_.metrics.truncations.add();
   store_.truncate_suffix(end.get_cursor());
   while (view_starts_.back().index > last_kept_index) {
     view_starts_.pop_back();
   }
-  return {};
+  return true;
 }
 
 void ReplicatedLog::reset_to_checkpoint(const CheckpointImage& checkpoint) {

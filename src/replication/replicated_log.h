@@ -10,6 +10,7 @@
 #include "replication/log_backlog.h"
 #include "replication/log_iterator.h"
 #include "replication/log_store.h"
+#include "replication/read_retry.h"
 #include "replication/tail_age.h"
 
 namespace kestrel::replication {
@@ -38,6 +39,17 @@ class ReplicatedLog {
     return get_synced_index() < std::min(get_urgent_sync_index(), get_last_index());
   }
   [[nodiscard]] Result<> sync_and_wait() { return store_.sync_and_wait(); }
+
+  /// Completes a seek of `iterator`. Blocks. Returns false, and records the error, if a read fails.
+  [[nodiscard]] bool seek_and_wait(LogIterator& iterator, std::uint64_t index);
+  /// The entry after `index` is needed but unreadable. The replica must stay out of its group while
+  /// get_read_error() is set, that is until poll has repeated the read with success.
+  void record_read_error(std::uint64_t index, Error error) {
+    read_retry_.record_error(index, std::move(error));
+  }
+  [[nodiscard]] const std::optional<Error>& get_read_error() const {
+    return read_retry_.get_error();
+  }
 
   [[nodiscard]] const LogStore& get_store() const { return store_; }
   [[nodiscard]] const LogCursor& get_tail() const { return store_.get_tail(); }
@@ -108,7 +120,8 @@ class ReplicatedLog {
                                       Duration time_offset);
   /// `entry` is verified.
   [[nodiscard]] bool append_entry(const StoredEntry& entry);
-  [[nodiscard]] Result<> truncate_suffix(std::uint64_t last_kept_index);
+  /// Returns false, and removes nothing, after a failed read.
+  [[nodiscard]] bool truncate_suffix(std::uint64_t last_kept_index);
   /// Removes every entry and continues after `checkpoint`. Blocks.
   void reset_to_checkpoint(const CheckpointImage& checkpoint);
   /// Releases the entries through `index`, which a stored checkpoint covers.
@@ -126,6 +139,7 @@ class ReplicatedLog {
   Marker& marker_;
   DurableState& state_;
   LogStore store_;
+  ReadRetry read_retry_{store_};
   TailAge tail_age_;
   std::optional<LogBacklog> backlog_;  // Only in replicated mode.
   std::optional<Error> corruption_;    // Of the last scan.

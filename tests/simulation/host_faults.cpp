@@ -157,11 +157,6 @@ class HostFaults {
       member->kill_process();
       repairs.push_back(fail_disk(*member, &MemoryDisk::set_read_failure));
       member->start_process();
-      // A replica that has recovered from its peers fails at its next read, until it is restarted.
-      repairs.emplace_back([member] {
-        member->kill_process();
-        member->start_process();
-      });
     }
     return combine_repairs(std::move(repairs));
   }

@@ -7,6 +7,7 @@
 namespace kestrel {
 namespace {
 
+using testing::Contains;
 using testing::Each;
 
 enum class StopKind : std::uint8_t { kCrash, kCleanStop, kPowerLoss };
@@ -64,6 +65,48 @@ TEST(IoErrorTest, StartsWhoseReadsFailChangeNoFileAndContinueOnceReadsWork) {
     EXPECT_TRUE(group.run_until_healthy(2s));
     EXPECT_EQ(group.get_total("installed_checkpoints"), 0);
   }
+}
+
+TEST(IoErrorTest, RunningReplicasWhoseReplayFailsRejoinOnceReadsWork) {
+  SharedDiskGroup group;
+  group.stop_replicas(StopKind::kCrash);
+  group.start_missing_replicas();
+  for (const std::uint8_t index : {0, 1, 2}) {
+    group.get_replica(index).set_apply_paused(true);
+  }
+  group.run_for(10ms);
+  group.set_read_failure(true);
+  for (const std::uint8_t index : {0, 1, 2}) {
+    ASSERT_TRUE(group.get_replica(index).is_open());
+    group.get_replica(index).set_apply_paused(false);
+  }
+  group.run_for(2s);
+  EXPECT_THAT(group.get_states(), Contains("failed"));
+  EXPECT_LE(group.get_total("failures"), kReplicaCount);
+  group.set_read_failure(false);
+  EXPECT_TRUE(group.run_until_healthy(2s));
+}
+
+TEST(IoErrorTest, RunningReplicaWhoseTruncationFailsRejoinsOnceReadsWork) {
+  SimulatedGroup group;
+  group.config.replication.checkpoint_interval_bytes = 64 << 20;
+  group.start_missing_replicas();
+  group.run_for(200ms);
+  group.isolate_replica(0);
+  group.run_for(500ms);
+  // A restart leaves the uncommitted entries only in the files.
+  group.kill_replica(0);
+  group.start_replica(0);
+  group.run_for(200ms);
+  group.hosts[0].disk.set_read_failure(true);
+  group.heal_network();
+  group.run_for(1s);
+  EXPECT_EQ(group.get_state(0), "failed");
+  EXPECT_EQ(group.get_total("truncations"), 0);
+  EXPECT_TRUE(group.run_until_commit(10ms));
+  group.hosts[0].disk.set_read_failure(false);
+  EXPECT_TRUE(group.run_until_healthy(3s));
+  EXPECT_EQ(group.get_total("truncations"), 1);
 }
 
 TEST(IoErrorTest, UnreadableSectorsAfterTheSyncedEntriesLoseNothing) {
