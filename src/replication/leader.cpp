@@ -142,6 +142,9 @@ void Leader::check_own_speed() {
             .is_any_backup_disk_fast = can_sync_a_view(senders_[0]) || can_sync_a_view(senders_[1]),
             .appended_bytes = log_.get_tail().offset,
             .backup_link = is_measured ? link : LinkSample{}});
+  if (slowness_.get_probe_index() <= log_.get_last_index()) {
+    log_.request_sync(slowness_.get_probe_index());
+  }
   std::optional<std::uint8_t> faster_peer_index = find_faster_peer();
   if (!faster_peer_index) {
     unstarved_time_ = now;

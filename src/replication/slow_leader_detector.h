@@ -39,6 +39,12 @@ class SlowLeaderDetector {
           std::max(grace_end_time_, now + std::min(now - backup_sync_time_, kMaxGraceTime));
     }
     disk_.on_time = now <= grace_end_time_ ? now : disk_.on_time;
+    if (now - disk_.on_time < kSlowTime) {
+      probe_index_ = 0;
+    } else if (probe_index_ == 0) {
+      probe_index_ = progress.last_index + 1;
+    }
+    is_disk_slow_ = probe_index_ != 0 && progress.backups_synced_index >= probe_index_;
     // A backup whose ring is full appends nothing, however fast the link is.
     link_.on_time = progress.is_any_backup_disk_fast ? link_.on_time : now;
     if (link_.on_time == now) {
@@ -62,8 +68,13 @@ class SlowLeaderDetector {
     if (is_backup_link_faster_ && now - link_.on_time >= kSlowTime) {
       return "link";
     }
-    return now - disk_.on_time >= kSlowTime ? "disk" : nullptr;
+    return is_disk_slow_ ? "disk" : nullptr;
   }
+
+  /// Returns the entry that the backups should sync at once, or 0. Their reported sync times show a
+  /// stall only late, and an election would wait for it. So a slow disk counts only once both have
+  /// synced an entry that was appended after it proved slow.
+  [[nodiscard]] std::uint64_t get_probe_index() const { return probe_index_; }
 
  private:
   static constexpr Duration kLinkTolerance = 20ms;
@@ -79,6 +90,8 @@ class SlowLeaderDetector {
   Duration backup_sync_time_;  // When the backups could last sync a view.
   Duration grace_end_time_{};
   std::uint64_t on_time_bytes_ = 0;
+  std::uint64_t probe_index_ = 0;
+  bool is_disk_slow_ = false;
   bool is_backup_link_faster_ = false;
 };
 

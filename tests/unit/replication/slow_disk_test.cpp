@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -111,15 +109,28 @@ TEST_F(SlowDiskTest, OneElectionReplacesALeaderThatCrashesDuringSlowSyncs) {
   EXPECT_LE(get_replica(1).get_view(), view + 2);
 }
 
-/// Expected to fail: journal/bugs/handover_to_stalled_disk_stops_orders.md.
-TEST_F(SlowDiskTest, KnownBugCommitsContinueIfTheBackupsDisksStallJustAfterTheLeaders) {
+TEST_F(SlowDiskTest, CommitsContinueIfTheBackupsDisksStallJustAfterTheLeaders) {
   hosts[0].is_disk_stalled = true;
   run_for(1s);
   hosts[1].is_disk_stalled = true;
   hosts[2].is_disk_stalled = true;
   run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_commit(2s)), "run_until_commit");
+  EXPECT_TRUE(run_until_commit(2s));
 }
+
+/// The handover for the leader's disk is due after about 1.15 s.
+class BackupStallTest : public SlowDiskTest, public testing::WithParamInterface<int> {};
+
+TEST_P(BackupStallTest, CommitsContinueWhetherOrNotTheHandoverPrecedesIt) {
+  hosts[0].is_disk_stalled = true;
+  run_for(GetParam() * 1ms);
+  hosts[1].is_disk_stalled = true;
+  hosts[2].is_disk_stalled = true;
+  run_for(500ms);
+  EXPECT_TRUE(run_until_commit(10ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMs, BackupStallTest, testing::Range(1'020, 1'300, 30));
 
 }  // namespace
 }  // namespace kestrel
