@@ -8,10 +8,13 @@
 
 namespace kestrel::replication {
 
-/// Over the last nine periods of a StallMeter. A single pause of any length changes neither value.
+/// Over the last nine periods of a StallMeter.
 struct StallShare {
+  /// At least the lower share of the last two periods, if that is critical. A single pause of any
+  /// length does not change it.
   std::uint8_t median_percent = 0;
-  std::uint8_t high_percent = 0;  // The third highest, which rises two periods before the median.
+  /// The third highest, and at least the last two periods. It rises before the median.
+  std::uint8_t high_percent = 0;
 
   /// Returns whether this replica should leave its role to `other`. Replicas that all lack CPU time
   /// keep their roles, also while that begins.
@@ -43,11 +46,16 @@ class StallMeter {
     if (elapsed < kPeriod) {
       return false;
     }
-    samples_[period_count_++ % kSampleCount] =
+    const std::uint8_t sample =
         is_busy_ ? static_cast<std::uint8_t>(100 * std::min(stall_time_, elapsed) / elapsed) : 0;
+    const auto [lower, higher] =
+        std::minmax({sample, samples_[(period_count_ + kSampleCount - 1) % kSampleCount]});
+    samples_[period_count_++ % kSampleCount] = sample;
     auto sorted_samples = samples_;
     std::ranges::sort(sorted_samples);
-    share_ = {sorted_samples[kSampleCount / 2], sorted_samples[kSampleCount - 3]};
+    const std::uint8_t median = sorted_samples[kSampleCount / 2];
+    share_ = {lower >= kCriticalPercent ? std::max(median, lower) : median,
+              std::max(sorted_samples[kSampleCount - 3], higher)};
     is_busy_ = log_offset >= start_offset_ + kMinBusyBytes;
     start_time_ = now;
     start_offset_ = log_offset;
@@ -63,6 +71,8 @@ class StallMeter {
   static constexpr Duration kMinStall = 2 * kPollInterval;
   static constexpr std::uint64_t kMinBusyBytes = 64 << 10;  // In one period.
   static constexpr std::size_t kSampleCount = 9;
+  /// With this share, a gateway's backlog can reach `overload_timeout` before the median rises.
+  static constexpr int kCriticalPercent = 65;
 
   MonotonicTime start_time_;
   std::uint64_t start_offset_ = 0;

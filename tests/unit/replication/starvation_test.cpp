@@ -56,6 +56,36 @@ TEST_F(StarvationTest, ModeratelyStarvedLeaderHandsOverOnlyIfThatLasts) {
   EXPECT_EQ(get_total("elections_won"), 2);
 }
 
+/// The parameter is the offset in milliseconds from the start of a period.
+class CriticalStarvationTest : public StarvationTest, public testing::WithParamInterface<int> {
+ protected:
+  /// A stopped leader is offered nothing here, and must stay busy.
+  CriticalStarvationTest() { proposal_probability = 0.97; }
+
+  /// Stops the replicas of `indexes` for 15 ms of every 20.
+  void starve_replicas_for(std::initializer_list<std::uint8_t> indexes, Duration duration) {
+    run_for(GetParam() * 1ms);
+    for (auto count = duration / 5ms; count > 0; --count) {
+      for (const std::uint8_t index : indexes) {
+        hosts[index].is_paused = (count + index) % 4 != 1;
+      }
+      run_for(5ms);
+    }
+  }
+};
+
+TEST_P(CriticalStarvationTest, LeaderHandsOverWithin400Milliseconds) {
+  starve_replicas_for({0}, 400ms);
+  EXPECT_EQ(get_total("elections_won"), 2);
+}
+
+TEST_P(CriticalStarvationTest, LeaderStaysIfEveryReplicaIsStarved) {
+  starve_replicas_for({0, 1, 2}, 2s);
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, CriticalStarvationTest, testing::Range(0, 100, 20));
+
 TEST_F(StarvationTest, StarvedResponderIsReplacedUntilItRecovers) {
   hosts[1].steal_share = 0.55;
   run_for(1s);
