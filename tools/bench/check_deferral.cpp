@@ -14,6 +14,8 @@ constexpr double kMinDeferredRate = 1e6;
 constexpr double kBacklogBytesPerRequest = 150;
 /// The engines' logs stay on disk until they are checked, beside the journals and the feed.
 constexpr double kDiskBytesPerRequest = 110;
+/// After `disk-stall`, the nodes' backlogs take the checker's CPUs for about as long as the stall.
+constexpr double kMaxLagSeconds = 10;
 constexpr double kMaxMemoryShare = 0.6;
 
 /// Returns MemAvailable, or the lowest limit of this process's control groups if that is less.
@@ -117,6 +119,15 @@ Result<std::size_t> choose_deferred_bytes(const BenchOptions& options, const Dep
   constexpr double kRequestsPerLogin = 2;
   const double login_count = kRequestsPerLogin * static_cast<double>(plan.account_count);
   return static_cast<std::size_t>((plan.request_count + login_count) * kBacklogBytesPerRequest);
+}
+
+std::size_t choose_lag_bytes(const BenchOptions& options, const LoadPlan& plan) {
+  const double rate = plan.request_count / to_seconds(std::max<Duration>(plan.end_time, 1s));
+  if (rate < kMinDeferredRate || !plan.threads.front().cpu || !options.config_path.empty()) {
+    return 0;
+  }
+  return std::min(static_cast<std::size_t>(rate * kMaxLagSeconds * kBacklogBytesPerRequest),
+                  measure_available_memory() / 4);
 }
 
 }  // namespace kestrel::bench

@@ -14,4 +14,8 @@ namespace kestrel::bench {
                                                         const Deployment& deployment,
                                                         const LoadPlan& plan);
 
+/// Returns the resident memory for the messages by which a checker that runs during the load lags.
+/// Without it, the load threads wait for page faults and for locks that the checker's threads hold.
+[[nodiscard]] std::size_t choose_lag_bytes(const BenchOptions& options, const LoadPlan& plan);
+
 }  // namespace kestrel::bench

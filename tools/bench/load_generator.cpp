@@ -50,7 +50,8 @@ Result<> LoadGenerator::start_processes(LoadPlan& plan, const BenchOptions& opti
                   .progress = progress_.subspan(offset, thread_count),
                   .history_directory = options.history_directory,
                   .has_other_clients = has_several_processes || !options.config_path.empty(),
-                  .deferred_bytes = plan.deferred_bytes * thread_count / plans.size()};
+                  .deferred_bytes = plan.deferred_bytes * thread_count / plans.size(),
+                  .lag_bytes = plan.lag_bytes * thread_count / plans.size()};
     if (has_several_processes && !task.history_directory.empty()) {
       task.history_directory /= fmt::format("process-{}", processes_.size());
     }

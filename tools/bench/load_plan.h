@@ -35,6 +35,7 @@ struct LoadPlan {
   RunTime end_time{};                          // Faults may extend the built-in workload.
   double request_count = 0;                    // An estimate, without stress accounts.
   std::size_t deferred_bytes = 0;              // See choose_deferred_bytes.
+  std::size_t lag_bytes = 0;                   // See choose_lag_bytes.
 };
 
 /// Selects this generator's logins and balances them over threads. Reads the whole trace, if any.

@@ -21,6 +21,7 @@ struct LoadTask {
   std::filesystem::path history_directory;
   bool has_other_clients = false;
   std::size_t deferred_bytes = 0;  // This task's part of LoadPlan::deferred_bytes.
+  std::size_t lag_bytes = 0;       // Likewise.
 };
 
 /// A child process that runs load threads and a checker of their accounts. It ends with its parent.
