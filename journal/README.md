@@ -33,6 +33,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [An account's scans of the book have a budget in log time](scan-budgets.md)
 - [Replicas keep their CPUs after a failover](replica-placement.md)
 - [Faults at peak load: every run](fault-table.md)
+- [Every command at the design size](design-size.md)
 - [The engine count is replicated state](engine-count.md)
 - [The order book's layout](order-book.md)
 - [Order indexes without searches or pauses](order-indexes.md)

@@ -32,23 +32,13 @@ void StreamState::start_history(HistoryId history_id) {
 }
 
 void StreamState::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, read_reference_events(Sequence{}, SIZE_MAX), history_starts_, last_event_,
-              get_last_sequence());
+  reference_events_.save_state(checkpoint);
+  save_fields(checkpoint, history_starts_, last_event_, get_last_sequence());
 }
 
 void StreamState::load_state(Bytes& checkpoint) {
   load_reference_events(checkpoint);
   load_fields(checkpoint, history_starts_, last_event_, last_event_.sequence);
-}
-
-std::vector<StreamEvent> StreamState::read_reference_events(Sequence after,
-                                                            std::size_t max_count) const {
-  std::vector<StreamEvent> events;
-  auto entry = reference_events_.upper_bound(after);
-  for (; entry != reference_events_.end() && events.size() < max_count; ++entry) {
-    events.push_back(entry->second);
-  }
-  return events;
 }
 
 StreamPosition StreamState::get_position(Sequence sequence) const {
@@ -75,9 +65,9 @@ PositionCheck StreamState::check_position(StreamPosition position) const {
 }
 
 void StreamState::add_reference_event(const StreamEvent& event) {
-  reference_events_.erase(
+  reference_events_.remove_event(
       std::exchange(reference_sequences_[get_retention_key(event)], event.sequence));
-  reference_events_.emplace(event.sequence, event);
+  reference_events_.add_event(event);
   if (event.type == EventType::kCredentialChanged) {
     credential_sequences_.add_event(event);
   }
@@ -85,6 +75,7 @@ void StreamState::add_reference_event(const StreamEvent& event) {
 }
 
 void StreamState::load_reference_events(Bytes& checkpoint) {
+  KESTREL_ASSERT(!reference_events_.has_incomplete_snapshot(), "a snapshot is incomplete");
   std::vector<StreamEvent> events;
   load_field(checkpoint, events);
   *this = StreamState{*genesis_};

@@ -7,6 +7,7 @@
 #include "core/checkpoint_writer.h"
 #include "stream/event_ring.h"
 #include "stream/reference_data.h"
+#include "stream/server/reference_event_map.h"
 #include "stream/trading_day.h"
 #include "wire/stream_messages.h"
 
@@ -39,7 +40,7 @@ class StreamState {
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_event_.sequence; }
   [[nodiscard]] Sequence get_last_reference_sequence() const {
-    return reference_events_.empty() ? Sequence{} : reference_events_.rbegin()->first;
+    return reference_events_.get_last_sequence();
   }
   [[nodiscard]] const CredentialSequences& get_credential_sequences() const {
     return credential_sequences_;
@@ -49,7 +50,9 @@ class StreamState {
   [[nodiscard]] const TradingDay& get_trading_day() const { return trading_day_; }
   /// Returns the first `max_count` reference events above `after`, in ascending order.
   [[nodiscard]] std::vector<StreamEvent> read_reference_events(Sequence after,
-                                                               std::size_t max_count) const;
+                                                               std::size_t max_count) const {
+    return reference_events_.read_events(after, max_count);
+  }
   /// `sequence` is at most the last.
   [[nodiscard]] StreamPosition get_position(Sequence sequence) const;
   [[nodiscard]] PositionCheck check_position(StreamPosition position) const;
@@ -61,7 +64,7 @@ class StreamState {
   const Genesis* genesis_;
   StreamEvent last_event_;
   std::vector<StreamPosition> history_starts_;  // Each history's first event, ascending.
-  std::map<Sequence, StreamEvent> reference_events_;
+  ReferenceEventMap reference_events_;
   std::map<ReferenceKey, Sequence> reference_sequences_;
   CredentialSequences credential_sequences_;
   TradingDay trading_day_;
