@@ -77,9 +77,6 @@ class LoadSession final : private ClientListener {
 
   [[nodiscard]] const ClientSocket& get_socket() const { return socket_.get_socket(); }
   [[nodiscard]] const ClientSession& get_client() const { return client_; }
-  [[nodiscard]] bool are_accounts_ready() const {
-    return std::ranges::all_of(accounts_, &Account::is_ready);
-  }
 
  private:
   struct Account {

@@ -177,12 +177,9 @@ void LoadThread::on_tick() {
     timer_index_ = (timer_index_ + 1) % sessions_.size();
     sessions_[timer_index_]->run_timers(input_buffer_, is_flush_queued_[timer_index_]);
   }
-  // A failover takes five round trips. With thousands of sessions, each would otherwise wait in
-  // the epoll queue behind the other sessions' heartbeats, which no real client does.
   std::erase_if(reconnecting_indexes_, [this](std::size_t index) {
-    sessions_[index]->on_socket_event(EPOLLIN, input_buffer_);
     sessions_[index]->run_timers(input_buffer_);
-    return sessions_[index]->are_accounts_ready();
+    return sessions_[index]->get_client().is_logged_in();
   });
   progress_.ready_move_count = context_.unready_account_count == 0 ? move_count_ : SIZE_MAX;
   if (++tick_count_ % kTicksPerPhaseCheck == 0 && progress_.completed_phase != phase_ &&
