@@ -22,6 +22,7 @@ DEFAULT_ARGUMENTS = "--profile pinned --transport shm --client-transport shm --r
 WARMUP_SECONDS = 2
 TRACE_WARMUP_SECONDS = 0
 ENGINE_ROLES = ("leader", "responder", "standby")
+MIN_PRINTED_BYTES = 0.1
 MIN_PRINTED_CPUS = 0.04
 MIN_PRINTED_SHARE = 0.0002
 
@@ -81,6 +82,9 @@ def measure_usage(bench_pid: int) -> Usage:
                 usage[group, "loop"] += usage[group, "time"]
             for name, field in zip(("cpu", "queue"), read_text(task / "schedstat").split()):
                 usage[group, name] += int(field) / 1e9
+            for size in re.findall(r"(?m)^write_bytes: (\d+)", read_text(task / "io")):
+                role = re.sub(r"-\d.*", "", node_name) or "bench"
+                usage[f"{role}/{group}", "written"] += int(size)
     steal_tick_count = int(Path("/proc/stat").read_text().split()[8])
     usage["host", "steal"] = steal_tick_count / os.sysconf("SC_CLK_TCK")
     usage["host", "time"] = time.monotonic()
@@ -154,6 +158,9 @@ def print_usage(usage: Usage, orders_per_second: float) -> None:
           *(f"{group} {usage[group, 'cpu'] / seconds:.2f}/{usage[group, 'queue'] / seconds:.2f}"
             for group in groups
             if not usage[group, "loop"] and usage[group, "cpu"] >= MIN_PRINTED_CPUS * seconds))
+    written = {group: usage[group, "written"] / seconds / orders_per_second for group in groups}
+    print(f"written bytes an order {sum(written.values()):.1f}:",
+          *(f"{group} {size:.1f}" for group, size in written.items() if size >= MIN_PRINTED_BYTES))
     print(f"steal {usage['host', 'steal'] / seconds:.2f} CPUs")
 
 

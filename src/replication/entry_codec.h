@@ -14,6 +14,12 @@ namespace kestrel::replication {
 /// The limit of a run's size, before it is encoded.
 inline constexpr std::size_t kMaxRunSize = 2 * kMaxEntrySize;
 
+enum class RunFormat : std::uint16_t {
+  kBitPlanes,
+  /// Also unpacks packed trades, and applies MessagePredictor. Release 0.4.0 cannot read it.
+  kPredicted,
+};
+
 class EntryEncoder {
  public:
   struct Run {
@@ -24,13 +30,19 @@ class EntryEncoder {
   /// Appends the encoding of the whole entries in the first kMaxRunSize bytes of `parts`, which
   /// follow `previous`. Any bytes are safe: the run ends early, or the decoder rejects it.
   Run encode_entries(const std::array<Bytes, 2>& parts, const LogPosition& previous,
-                     ByteBuffer& output);
+                     RunFormat format, ByteBuffer& output);
 
  private:
   std::uint32_t add_message(std::uint32_t& offset, std::uint32_t end_offset);
+  bool try_add_packed_trades(std::uint32_t offset, std::uint32_t end_offset);
+  Bytes predict_fields();
 
-  ByteBuffer source_;
+  RunFormat format_{};
+  ByteBuffer source_;  // The run, kRowChunkSize zeros, and the unpacked trades.
+  std::uint32_t zeros_offset_ = 0;
+  std::uint32_t unpacked_end_ = 0;
   ByteBuffer literals_;
+  std::vector<std::uint32_t> escapes_;
   std::vector<std::uint32_t> entry_offsets_;
   std::vector<std::uint32_t> message_offsets_;  // Of the types, except each entry's first.
   std::array<std::vector<std::uint32_t>, 256> offsets_by_type_;
@@ -54,12 +66,16 @@ class EntryDecoder {
   [[nodiscard]] bool decode_rows(Bytes& encoding, std::size_t row_size, std::size_t row_count,
                                  RowQueue& queue);
   [[nodiscard]] bool decode_queues(Bytes& encoding, std::size_t type_count);
+  [[nodiscard]] bool restore_fields(Bytes& encoding);
+  [[nodiscard]] std::optional<std::size_t> copy_packed_trades(MutableBytes room);
   [[nodiscard]] std::optional<std::size_t> copy_body(std::size_t message_count,
                                                      std::uint8_t first_type, Bytes& literals,
                                                      MutableBytes body);
   [[nodiscard]] bool decode_run(Bytes encoding, const LogPosition& previous, MutableBytes entries);
 
   ByteBuffer rows_;
+  ByteBuffer trades_;
+  ByteBuffer packed_trades_;
   std::size_t rows_size_ = 0;
   RowQueue entry_rows_;
   RowQueue types_;

@@ -208,9 +208,10 @@ Result<> SegmentWriter::open_segment(const SegmentWrite& request) {
   }
   previous_file_ = std::exchange(file_, std::move(*file));
   segment_index_ = request.segment.index;
-  KESTREL_RETURN_IF_ERROR(request.previous.offset == request.segment.offset
-                              ? appender_.start_file(*file_, request.segment)
-                              : appender_.continue_file(file_, name, request.previous));
+  KESTREL_RETURN_IF_ERROR(
+      request.previous.offset == request.segment.offset
+          ? appender_.start_file(*file_, request.segment, request.active_version)
+          : appender_.continue_file(file_, name, request.previous));
   previous_file_size_ = std::exchange(file_size_, appender_.get_file_offset());
   if (!request.is_rewind) {
     return {};

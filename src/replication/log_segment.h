@@ -74,6 +74,8 @@ struct SegmentWrite {
   std::array<Bytes, 2> parts;
   bool is_rewind = false;  // Whatever the files hold after `previous` is removed first.
   bool should_sync = false;
+  /// Selects the format of a new segment. An uncommitted entry's version is not active.
+  RuleVersion active_version = kOldestRuleVersion;
 };
 
 /// Appends to the last segment. One thread at a time uses it.

@@ -178,7 +178,10 @@ void LogStore::reset(const LogCursor& checkpoint) {
   index_.clear();
   index_tail();
   const Result<> result = remove_segments_from(disk_, 0).and_then([&] {
-    return task_->writer.write({.segment = checkpoint, .previous = checkpoint, .is_rewind = true});
+    return task_->writer.write({.segment = checkpoint,
+                                .previous = checkpoint,
+                                .is_rewind = true,
+                                .active_version = group_.node.versions->get_active_version()});
   });
   if (!result) {
     write_error_ = result.error();
@@ -279,9 +282,12 @@ void LogStore::start_write(bool should_sync) {
     segments_.push_back(written_);
   }
   task_end_ = find_write_end();
-  task_->request = {segments_.back(), written_,
+  task_->request = {segments_.back(),
+                    written_,
                     marker_.get_parts(written_.offset, task_end_.offset),
-                    std::exchange(needs_rewind_, false), should_sync};
+                    std::exchange(needs_rewind_, false),
+                    should_sync,
+                    group_.node.versions->get_active_version()};
   task_->marker = marker_.get_mapping();
   task_tail_offset_ = tail_.offset;
   task_start_time_ = now;

@@ -9,8 +9,6 @@
 namespace kestrel::replication {
 namespace {
 
-constexpr std::uint32_t kPlainVersion = 2;
-constexpr std::uint32_t kBlockVersion = 3;
 /// No block crosses a multiple of this file offset, so a binary search finds any entry.
 constexpr std::uint64_t kFrameSize = 1 << 20;
 /// Keeps BlockHeader::kept within one sector, so that its write is atomic.
@@ -19,7 +17,7 @@ constexpr std::size_t kReadSize = 2 * kMaxRunSize;
 
 struct SegmentHeader {
   std::uint32_t checksum = 0;  // Of the rest of the header.
-  std::uint32_t version = kBlockVersion;
+  SegmentVersion version{};
   std::array<char, 8> magic{'K', 'S', 'T', 'R', 'L', 'O', 'G', 'S'};
   LogCursor start;
 
@@ -78,15 +76,17 @@ Result<std::optional<SegmentReader>> SegmentReader::open(FilePointer file, const
   if (size != sizeof(header) || header.checksum != header.compute_checksum()) {
     return std::nullopt;
   }
-  if (header.version != kPlainVersion && header.version != kBlockVersion) {
-    return make_error("{} has format version {}, expected {}", name, header.version, kBlockVersion);
+  if (header.version < SegmentVersion::kPlain ||
+      header.version > SegmentVersion::kPredictedBlocks) {
+    return make_error("{} has format version {}, expected {}", name, to_underlying(header.version),
+                      to_underlying(SegmentVersion::kPredictedBlocks));
   }
-  return SegmentReader{std::move(file), header.start, header.version == kBlockVersion};
+  return SegmentReader{std::move(file), header.start, header.version};
 }
 
 Result<> SegmentReader::read_entries(LogCursor& cursor, ByteBuffer& output) {
   const std::uint64_t file_offset = find_next_offset(cursor);
-  if (!has_blocks_) {
+  if (version_ == SegmentVersion::kPlain) {
     return read_bytes(file_offset, kReadSize).map([&](Bytes bytes) {
       append_bytes(output, take_intact_entries(bytes, cursor));
     });
@@ -129,7 +129,7 @@ Result<> SegmentReader::read_blocks(std::uint64_t file_offset, LogCursor& cursor
 // Reads nothing after the block that it finds, where a bad sector may be.
 Result<bool> SegmentReader::seek_to(const LogCursor& cursor) {
   last_block_.reset();
-  if (!has_blocks_ || cursor.offset == start_.offset) {
+  if (version_ == SegmentVersion::kPlain || cursor.offset == start_.offset) {
     return true;
   }
   const auto file_size = file_->get_size();
@@ -197,11 +197,13 @@ std::uint64_t SegmentReader::find_next_offset(const LogCursor& cursor) const {
                                                               : last_block_->get_next_offset();
 }
 
-Result<> SegmentAppender::start_file(File& file, const LogCursor& start) {
+Result<> SegmentAppender::start_file(File& file, const LogCursor& start,
+                                     RuleVersion active_version) {
   file_offset_ = 0;
-  has_blocks_ = true;
+  version_ = active_version >= RuleVersion::kRelease041 ? SegmentVersion::kPredictedBlocks
+                                                        : SegmentVersion::kBlocks;
   cut_block_.reset();
-  SegmentHeader header{.start = start};
+  SegmentHeader header{.version = version_, .start = start};
   header.checksum = header.compute_checksum();
   return write_bytes(file, to_bytes(header));
 }
@@ -217,9 +219,9 @@ Result<> SegmentAppender::continue_file(const FilePointer& file, const std::stri
     return tl::unexpected{read_error.value_or(
         Error{fmt::format("{} is corrupt before index {}", name, end.index + 1)})};
   }
-  has_blocks_ = (*reader)->has_blocks();
+  version_ = (*reader)->get_version();
   cut_block_ = (*reader)->get_last_block();
-  if (!has_blocks_) {
+  if (version_ == SegmentVersion::kPlain) {
     file_offset_ = sizeof(SegmentHeader) + end.offset - (*reader)->get_start().offset;
     return {};
   }
@@ -239,9 +241,11 @@ Result<bool> SegmentAppender::cut_last_block(File& file) {
 
 Result<> SegmentAppender::append_entries(File& file, const LogCursor& previous,
                                          std::array<Bytes, 2> parts) {
-  if (!has_blocks_) {
+  if (version_ == SegmentVersion::kPlain) {
     return write_bytes(file, parts[0]).and_then([&] { return write_bytes(file, parts[1]); });
   }
+  const RunFormat format =
+      version_ == SegmentVersion::kPredictedBlocks ? RunFormat::kPredicted : RunFormat::kBitPlanes;
   std::uint64_t offset = previous.offset;
   LogPosition position = previous.get_position();
   buffer_.clear();
@@ -249,7 +253,7 @@ Result<> SegmentAppender::append_entries(File& file, const LogCursor& previous,
     const std::size_t start =
         round_up(file_offset_ + buffer_.size(), kBlockAlignment) - file_offset_;
     buffer_.resize(start + sizeof(BlockHeader));
-    const EntryEncoder::Run run = encoder_.encode_entries(parts, position, buffer_);
+    const EntryEncoder::Run run = encoder_.encode_entries(parts, position, format, buffer_);
     if (run.size == 0) {  // A truncation has overwritten the source, and a rewind will follow.
       buffer_.resize(start);
       break;

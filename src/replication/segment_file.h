@@ -12,6 +12,14 @@
 
 namespace kestrel::replication {
 
+/// A segment keeps the version with which it was started. A release refuses a later one, and so
+/// never takes its blocks for damage.
+enum class SegmentVersion : std::uint32_t {
+  kPlain = 2,
+  kBlocks,
+  kPredictedBlocks,  // Since RuleVersion::kRelease041.
+};
+
 struct BlockHeader {
   /// A truncation lowers it in place, so that no entry that stays is ever rewritten.
   struct KeptSize {
@@ -61,13 +69,13 @@ class SegmentReader {
   [[nodiscard]] bool reopen(FilePointer file);
 
   [[nodiscard]] const LogCursor& get_start() const { return start_; }
-  [[nodiscard]] bool has_blocks() const { return has_blocks_; }
+  [[nodiscard]] SegmentVersion get_version() const { return version_; }
   /// After seek_to, the block of the byte before the cursor, unless that is the segment's start.
   [[nodiscard]] const std::optional<SegmentBlock>& get_last_block() const { return last_block_; }
 
  private:
-  SegmentReader(FilePointer file, const LogCursor& start, bool has_blocks)
-      : file_{std::move(file)}, start_{start}, has_blocks_{has_blocks} {}
+  SegmentReader(FilePointer file, const LogCursor& start, SegmentVersion version)
+      : file_{std::move(file)}, start_{start}, version_{version} {}
 
   [[nodiscard]] Result<Bytes> read_bytes(std::uint64_t file_offset, std::size_t size);
   [[nodiscard]] Result<std::optional<SegmentBlock>> read_block_header(std::uint64_t file_offset);
@@ -77,7 +85,7 @@ class SegmentReader {
 
   FilePointer file_;
   LogCursor start_;
-  bool has_blocks_;
+  SegmentVersion version_;
   std::optional<SegmentBlock> last_block_;
   ByteBuffer buffer_;
   std::unique_ptr<EntryDecoder> decoder_ = std::make_unique<EntryDecoder>();
@@ -86,8 +94,8 @@ class SegmentReader {
 /// Appends to one segment at a time, and never syncs.
 class SegmentAppender {
  public:
-  /// Writes the header of a segment that starts at `start`.
-  [[nodiscard]] Result<> start_file(File& file, const LogCursor& start);
+  /// Writes the header of a segment that starts at `start`, in the format of `active_version`.
+  [[nodiscard]] Result<> start_file(File& file, const LogCursor& start, RuleVersion active_version);
   /// Continues after `end` in the existing file `name`. Its block stays whole until cut_last_block.
   [[nodiscard]] Result<> continue_file(const FilePointer& file, const std::string& name,
                                        const LogCursor& end);
@@ -103,7 +111,7 @@ class SegmentAppender {
   [[nodiscard]] Result<> write_bytes(File& file, Bytes bytes);
 
   std::uint64_t file_offset_ = 0;
-  bool has_blocks_ = true;
+  SegmentVersion version_{};
   std::optional<SegmentBlock> cut_block_;
   ByteBuffer buffer_;
   EntryEncoder encoder_;

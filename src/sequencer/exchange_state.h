@@ -40,7 +40,8 @@ class ExchangeState {
     event.sequence = last_sequence_;
     event.account_id = account_id;
     event.type = EventType::kTradeReport;
-    event.padding = 0;
+    event.journal_version =
+        rule_version_ >= RuleVersion::kRelease041 ? RuleVersion::kRelease041 : RuleVersion{};
     static_assert(sizeof(report) == sizeof(event.body));
     ledgers_.link_report(event, report);
     // Constructed in place: a copy of a struct that was just written stalls on store forwarding.

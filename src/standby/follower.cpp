@@ -143,7 +143,8 @@ Result<> Follower::append_entries(Bytes entries) {
                                       .previous = log_end_,
                                       .parts = {entries, Bytes{}},
                                       .is_rewind = log_end_.index == segment_start_.index,
-                                      .should_sync = true}));
+                                      .should_sync = true,
+                                      .active_version = end.context.rule_version}));
   log_end_ = end;
   synced_sequence_ = sequencer_.get_sequencer().get_state().get_last_sequence();
   return end.offset - segment_start_.offset < context_.config.replication.checkpoint_interval_bytes

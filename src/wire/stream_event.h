@@ -7,6 +7,7 @@
 #include "core/bytes.h"
 #include "core/flag.h"
 #include "core/reference_data.h"
+#include "core/rule_version.h"
 #include "core/time.h"
 
 namespace kestrel {
@@ -226,7 +227,9 @@ struct StreamEvent {
   AccountId account_id = kNoAccount;
   GatewayId owner = kNoGateway;  // Holder of the account's epoch after this event.
   EventType type{};
-  std::uint8_t padding = 0;
+  /// Of a trade report: kRelease041 if those or later rules sequenced it, and otherwise 0. It
+  /// selects the journal's encoding, so that a file's bytes follow from its events alone.
+  RuleVersion journal_version{};
   std::array<std::byte, 40> body{};
 
   bool operator==(const StreamEvent&) const = default;

@@ -126,3 +126,25 @@ def test_new_generation_keeps_the_rule_version(start_exchange):
     wait_for_activation(cluster, newest_version)
     restart_in_new_generation()
     assert fetch_versions(cluster, "active") == {newest_version}
+
+
+def test_files_keep_the_formats_of_release_0_4_0_until_the_activation(start_exchange):
+    cluster = start_exchange("max_rule_version=3", "replication.segment_bytes=131072")
+    replica = cluster.nodes["sequencer-0"]
+
+    def read_formats(pattern, offset):
+        return {content[offset] for path in replica.data_directory.glob(pattern)
+                if len(content := path.read_bytes()) > offset}
+
+    def read_segment_versions():
+        return read_formats("log-*.entries", 4)
+
+    def read_first_block_formats():
+        return read_formats("trades.*.segment", 48)
+
+    with BackgroundLoad(cluster):
+        wait_until(read_first_block_formats, "a closed journal file")
+        assert (read_segment_versions(), read_first_block_formats()) == ({3}, {0})
+        set_max_rule_version(cluster, 255)
+        wait_until(lambda: 4 in read_segment_versions() and 1 in read_first_block_formats(),
+                   "files in the new formats")

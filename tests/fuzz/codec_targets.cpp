@@ -5,14 +5,19 @@
 #include "feed/message_codec.h"
 #include "fuzz/fuzz_target.h"
 #include "replication/entry_codec.h"
+#include "stream/journal/journal_layout.h"
+#include "stream/journal/trade_codec.h"
 #include "wire/feed_records.h"
 #include "wire/order_messages.h"
-#include "wire/packed_rows.h"
+#include "wire/packed_trades.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::fuzz {
 namespace {
 
 constexpr std::size_t kRowSize = 40;
+constexpr std::array kRunFormats{replication::RunFormat::kBitPlanes,
+                                 replication::RunFormat::kPredicted};
 
 /// The chunks are used twice: as messages, and as the columns of an encoding.
 void run_feed_codec(Bytes input) {
@@ -63,9 +68,9 @@ ByteBuffer seal_entries(Bytes input) {
   return entries;
 }
 
-ByteBuffer encode_entries(Bytes entries) {
+ByteBuffer encode_entries(Bytes entries, replication::RunFormat format) {
   ByteBuffer encoding;
-  replication::EntryEncoder{}.encode_entries({entries, {}}, {}, encoding);
+  replication::EntryEncoder{}.encode_entries({entries, {}}, {}, format, encoding);
   return encoding;
 }
 
@@ -80,16 +85,24 @@ void run_log_codec(Bytes input) {
                  size);
 
   const ByteBuffer entries = seal_entries(input);
-  decoded.clear();
-  KESTREL_ASSERT(entries.empty() || (decoder.decode_entries(encode_entries(entries), entries.size(),
-                                                            {}, decoded) &&
-                                     decoded == entries),
-                 "the round trip changed {} bytes of entries", entries.size());
+  for (const auto format : kRunFormats) {
+    decoded.clear();
+    KESTREL_ASSERT(entries.empty() || (decoder.decode_entries(encode_entries(entries, format),
+                                                              entries.size(), {}, decoded) &&
+                                       decoded == entries),
+                   "the round trip changed {} bytes of entries", entries.size());
+  }
 }
 
 Seeds make_log_codec_seeds() {
-  Seeds seeds(2);
+  Seeds seeds(1);
+  ByteBuffer trades;
   for (std::uint32_t id = 1; id <= 20; ++id) {
+    const TradeParty party{AccountId{id << 7}, OrderId{id << 20}, Price{id * 100}};
+    append_value(trades, Trade{.match_number = MatchNumber{id},
+                               .price = Price{id * 100},
+                               .maker = party,
+                               .taker = party});
     ByteBuffer body;
     append_value(body, EnterRequest{.order_id = OrderId{id}, .price = Price{id * id}});
     if (id % 4 == 0) {
@@ -97,9 +110,46 @@ Seeds make_log_codec_seeds() {
     }
     append_chunk(seeds[0], body);
   }
+  ByteBuffer packed_trades;
+  std::ignore = pack_trades(trades, trades.size(), packed_trades);
+  append_chunk(seeds[0], packed_trades);
   const ByteBuffer entries = seal_entries(seeds[0]);
-  append_value(seeds[1], static_cast<std::uint16_t>(entries.size()));
-  append_bytes(seeds[1], encode_entries(entries));
+  for (const auto format : kRunFormats) {
+    append_value(seeds.emplace_back(), static_cast<std::uint16_t>(entries.size()));
+    append_bytes(seeds.back(), encode_entries(entries, format));
+  }
+  return seeds;
+}
+
+/// The input is used twice: as the event count and payload of a block, and as its events.
+void run_trade_codec(Bytes input) {
+  std::vector<StreamEvent> decoded;
+  Bytes payload = input;
+  const std::size_t event_count = 1 + consume_value<std::uint8_t>(payload).value_or(0);
+  KESTREL_ASSERT(!decode_trades(payload, event_count, decoded) || decoded.size() == event_count,
+                 "decoded {} of {} events", decoded.size(), event_count);
+
+  std::vector<StreamEvent> events;
+  while (input.size() >= sizeof(StreamEvent) && events.size() < kBlockEventCount) {
+    events.push_back(*consume_value<StreamEvent>(input));
+  }
+  ByteBuffer encoding;
+  KESTREL_ASSERT(!try_encode_trades(events, encoding) ||
+                     (decode_trades(encoding, events.size(), decoded) && decoded == events),
+                 "the round trip changed {} events", events.size());
+}
+
+Seeds make_trade_codec_seeds() {
+  std::vector<StreamEvent> events;
+  for (std::uint32_t id = 0; id < 24; ++id) {
+    events.push_back(make_event(id == 5 ? EventType::kDeposit : EventType::kTradeReport,
+                                AccountId{id}, TradeReport{.match_number = MatchNumber{id / 2}}));
+    events.back().journal_version = RuleVersion::kRelease041;
+  }
+  Seeds seeds{{}, {static_cast<std::byte>(events.size() - 1)}};
+  append_bytes(seeds[0], std::as_bytes(std::span{events}));
+  KESTREL_ASSERT(try_encode_trades(events, seeds[1]), "{} events have too few trades",
+                 events.size());
   return seeds;
 }
 
@@ -143,6 +193,7 @@ Seeds make_packed_row_seeds() {
 std::vector<Target> list_codec_targets() {
   return {{"feed_codec", run_feed_codec, make_feed_codec_seeds},
           {"log_codec", run_log_codec, make_log_codec_seeds},
+          {"trade_codec", run_trade_codec, make_trade_codec_seeds},
           {"packed_rows", run_packed_rows, make_packed_row_seeds}};
 }
 

@@ -5,6 +5,7 @@
 
 #include "storage/crc32c.h"
 #include "storage/tolerant_reader.h"
+#include "stream/journal/trade_codec.h"
 
 namespace kestrel {
 namespace {
@@ -28,7 +29,9 @@ void append_block(EventSpan events, ByteBuffer& output) {
   }
   const std::size_t offset = output.size();
   output.resize(offset + sizeof(BlockHeader));
-  encode_events(rows, output);
+  if (!try_encode_trades(rows, output)) {
+    encode_events(rows, output);
+  }
   const MutableBytes block = MutableBytes{output}.subspan(offset);
   const BlockHeader header{0, static_cast<std::uint16_t>(events.size()),
                            static_cast<std::uint16_t>(block.size() - sizeof(BlockHeader)),
@@ -50,12 +53,23 @@ std::optional<BlockHeader> parse_block(Bytes bytes, SequenceRange range) {
   return is_valid ? std::optional{header} : std::nullopt;
 }
 
+bool has_direct_access(Bytes block) {
+  return !is_trade_payload(
+      block.subspan(sizeof(BlockHeader), load_value<BlockHeader>(block).payload_size));
+}
+
 Result<> decode_block(Bytes block, Sequence first, std::size_t max_count,
                       std::vector<StreamEvent>& events) {
   const auto header = load_value<BlockHeader>(block);
-  KESTREL_RETURN_IF_ERROR(decode_events(block.subspan(sizeof(header), header.payload_size),
-                                        header.event_count, first - header.first, max_count,
-                                        events));
+  const Bytes payload = block.subspan(sizeof(header), header.payload_size);
+  if (has_direct_access(block)) {
+    KESTREL_RETURN_IF_ERROR(
+        decode_events(payload, header.event_count, first - header.first, max_count, events));
+  } else {
+    KESTREL_RETURN_IF_ERROR(decode_trades(payload, header.event_count, events));
+    events.erase(events.begin(), events.begin() + (first - header.first));
+    events.resize(std::min(events.size(), max_count));
+  }
   for (StreamEvent& event : events) {
     event.sequence = std::exchange(first, first + 1);
     event.previous_sequence = reflect_sequence(event.sequence, event.previous_sequence);

@@ -30,6 +30,8 @@ static_assert(kTailSlotSize >= sizeof(BlockHeader) + kBlockEventCount * sizeof(S
 void append_block(EventSpan events, ByteBuffer& output);
 /// Returns the header of the block at the start of `bytes`, if it is intact and within `range`.
 [[nodiscard]] std::optional<BlockHeader> parse_block(Bytes bytes, SequenceRange range);
+/// Returns whether one event of the parsed `block` can be decoded without the others.
+[[nodiscard]] bool has_direct_access(Bytes block);
 /// Replaces `events` with at most `max_count` events from `first`, which the parsed `block` has.
 [[nodiscard]] Result<> decode_block(Bytes block, Sequence first, std::size_t max_count,
                                     std::vector<StreamEvent>& events);

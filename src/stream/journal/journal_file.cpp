@@ -68,8 +68,16 @@ JournalFile::JournalFile(FilePointer file, SequenceRange range)
 
 bool JournalFile::read_events(Sequence first, std::size_t max_count,
                               std::vector<StreamEvent>& events) {
-  return (block_range_.contains(first) || load_block(first)) &&
-         decode_block(block_, first, max_count, events);
+  if (!block_range_.contains(first) && !load_block(first)) {
+    return false;
+  }
+  if (has_direct_access(block_)) {
+    return decode_block(block_, first, max_count, events).has_value();
+  }
+  EventSpan unread_events = EventSpan{block_events_}.subspan(first - block_range_.after - 1);
+  const EventSpan selected_events = consume_prefix(unread_events, max_count);
+  events.assign(selected_events.begin(), selected_events.end());
+  return true;
 }
 
 const AccountEntries* JournalFile::read_entries(AccountId account_id) {
@@ -214,7 +222,9 @@ bool JournalFile::load_block(Sequence sequence) {
   block_.resize(block->size);
   const bool is_read = file_->read(block->offset, block_) == block_.size();
   const auto header = is_read ? parse_block(block_, range_) : std::nullopt;
-  block_range_ = header ? header->get_range() : SequenceRange{};
+  const bool is_valid = header && (has_direct_access(block_) ||
+                                   decode_block(block_, header->first, SIZE_MAX, block_events_));
+  block_range_ = is_valid ? header->get_range() : SequenceRange{};
   return block_range_.contains(sequence);
 }
 

@@ -100,6 +100,7 @@ class JournalFile {
   AccountEntries entries_;
   ByteBuffer block_;  // The last one read.
   SequenceRange block_range_;
+  std::vector<StreamEvent> block_events_;  // All those of `block_`, unless it has direct access.
 };
 
 }  // namespace kestrel

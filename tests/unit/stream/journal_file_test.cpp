@@ -13,7 +13,8 @@ namespace {
 
 constexpr std::size_t kFileEventCount = 2048;
 
-class JournalFileTest : public testing::Test {
+/// The parameter is the reports' `journal_version`.
+class JournalFileTest : public testing::TestWithParam<RuleVersion> {
  protected:
   /// Account 0 has most events, and account 9 one in 500.
   void generate_events(std::size_t count) {
@@ -23,11 +24,14 @@ class JournalFileTest : public testing::Test {
           events_.size() % 500 == 7
               ? 9
               : (random_() % 4 == 0 ? 1 + static_cast<std::uint32_t>(random_() % 3) : 0)};
-      const Quantity value = 1 + random_() % 100;
+      quantity_ = events_.size() % 2 == 0 ? 1 + random_() % 100 : quantity_;
       StreamEvent event = make_event(EventType::kTradeReport, account_id,
-                                     TradeReport{.quantity = value, .price = Price{3}});
+                                     TradeReport{.order_id = static_cast<OrderId>(random_()),
+                                                 .quantity = quantity_,
+                                                 .price = Price{3}});
+      event.journal_version = GetParam();
       if (random_() % 50 == 0) {
-        event = make_event(EventType::kDeposit, account_id, Transfer{.amount = Money{value}});
+        event = make_event(EventType::kDeposit, account_id, Transfer{.amount = Money{quantity_}});
       } else if (random_() % 3000 == 0) {
         event = {.account_id = account_id, .type = EventType::kFilledReset};
       }
@@ -72,9 +76,13 @@ class JournalFileTest : public testing::Test {
   std::optional<TradeJournalWriter> writer_;
   std::vector<StreamEvent> events_;
   std::map<AccountId, Sequence> chain_heads_;
+  Quantity quantity_ = 0;  // Of the last trade.
 };
 
-TEST_F(JournalFileTest, PowerLossKeepsSyncedEventsAndFilesEqualThoseOfAnUninterruptedWriter) {
+INSTANTIATE_TEST_SUITE_P(Versions, JournalFileTest,
+                         testing::Values(RuleVersion{}, RuleVersion::kRelease041));
+
+TEST_P(JournalFileTest, PowerLossKeepsSyncedEventsAndFilesEqualThoseOfAnUninterruptedWriter) {
   constexpr std::size_t kEventCount = 10 * kFileEventCount;
   generate_events(kEventCount);
   std::size_t synced_count = 0;
@@ -91,7 +99,7 @@ TEST_F(JournalFileTest, PowerLossKeepsSyncedEventsAndFilesEqualThoseOfAnUninterr
   EXPECT_EQ(disk_.list_files().value().size(), 10);
 }
 
-TEST_F(JournalFileTest, DamageAnywhereCostsOnlyTheBlocksThatItTouches) {
+TEST_P(JournalFileTest, DamageAnywhereCostsOnlyTheBlocksThatItTouches) {
   generate_events(kFileEventCount);
   write_events(disk_, kFileEventCount);
   const MemoryDisk::Image image = disk_.copy_image();
@@ -110,7 +118,7 @@ TEST_F(JournalFileTest, DamageAnywhereCostsOnlyTheBlocksThatItTouches) {
   }
 }
 
-TEST_F(JournalFileTest, ResumingADamagedOpenFileKeepsItsLaterBlocks) {
+TEST_P(JournalFileTest, ResumingADamagedOpenFileKeepsItsLaterBlocks) {
   generate_events(1500);
   write_events(disk_, 1500);
   disk_.add_bad_sector(layout_.format_name(Sequence{1}, JournalFileKind::kOpen), 0);
@@ -120,7 +128,7 @@ TEST_F(JournalFileTest, ResumingADamagedOpenFileKeepsItsLaterBlocks) {
             Sequence{kBlockEventCount});
 }
 
-TEST_F(JournalFileTest, AccountLookupsEqualAScanForAnyRange) {
+TEST_P(JournalFileTest, AccountLookupsEqualAScanForAnyRange) {
   generate_events(5 * kFileEventCount + 700);
   write_events(disk_, events_.size());
   auto reader = TradeJournalReader::open(disk_, 0).value();
@@ -158,7 +166,7 @@ TEST_F(JournalFileTest, AccountLookupsEqualAScanForAnyRange) {
   }
 }
 
-TEST_F(JournalFileTest, AccountLookupsReadNoBlockThatTheIndexMakesUnnecessary) {
+TEST_P(JournalFileTest, AccountLookupsReadNoBlockThatTheIndexMakesUnnecessary) {
   generate_events(4 * kFileEventCount);
   write_events(disk_, events_.size());
   const std::vector<std::string> names = disk_.list_files().value();
