@@ -325,8 +325,7 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
 [[gnu::flatten]] Bytes Engine::apply_requests(GatewayId gateway_id, Bytes messages) {
   responses_.select_gateway(gateway_id);
   do {
-    // The misses of a single request overlap without help.
-    if (prefetched_count_ == 0 && messages.size() > sizeof(ReplaceRequest)) {
+    if (prefetched_count_ == 0) {
       prefetched_count_ = prefetch_requests({&messages, 1}, accounts_, orders_);
     }
     prefetched_count_ -= prefetched_count_ > 0 ? 1 : 0;
