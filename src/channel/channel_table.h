@@ -62,7 +62,7 @@ class ChannelTable {
     mark_dirty(channel);
     if (peer.role == Role::kGateway && channel.stamp_number != stamp_number_) {
       channel.stamp_number = stamp_number_;
-      channel.state.outbound.push_message(EntryStamp{.time = entry_time_});
+      new (channel.state.outbound.allocate_message<EntryStamp>()) EntryStamp{.time = entry_time_};
     }
     return &channel.state.outbound;
   }

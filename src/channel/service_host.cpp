@@ -61,18 +61,18 @@ Result<> ServiceHost::apply_command(Command command, EntryTime time) {
   if (get_command_type(command.tag) != CommandType::kConfirmation) {
     host_.position = replica_.get_history_position();
   }
-  if (!output_ || get_command_type(command.tag) != CommandType::kMessages) {
-    return ServiceMachine::apply_command(command, time);
+  Result<> result = ServiceMachine::apply_command(command, time);
+  if (output_ && result && get_command_type(command.tag) == CommandType::kMessages) {
+    commit_timer_.add_item(time.wall, command.body.size());
+    // Only the sender's channel has an accept. The other channels, and the output of the last
+    // command, get the time of the flush.
+    if (read_clock_ && replica_.has_unapplied_entries()) {
+      update_commit_time(read_clock_());
+      host_.channels.get_channel(get_command_peer(command.tag))
+          .state.outbound.stamp_messages(commit_time_);
+    }
   }
-  commit_timer_.add_item(time.wall, command.body.size());
-  KESTREL_RETURN_IF_ERROR(ServiceMachine::apply_command(command, time));
-  if (read_clock_) {
-    // Only the sender's channel has an accept. The others get a later time.
-    update_commit_time(read_clock_());
-    host_.channels.get_channel(get_command_peer(command.tag))
-        .state.outbound.stamp_messages(commit_time_);
-  }
-  return {};
+  return result;
 }
 
 void ServiceHost::on_history_started(HistoryId id) {
