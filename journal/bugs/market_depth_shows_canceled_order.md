@@ -1,6 +1,6 @@
 # market_depth_shows_canceled_order: `market depth` shows a canceled order, from a deposed leader
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,7 +9,8 @@ path.
 
 Cause: Any replica that serves is asked, without a `ReadIndex`.
 
-Fix: Not attempted. The feed's status needs the leader's progress and the applied index. The order record's barrier is
-no substitute, because it waits for a disk.
+Fix: The admin node first reads the engine's feed position under a `ReadIndex`, and asks only a replica whose feed has reached it.
 
-Test: `test_depth_has_no_order_after_its_confirmed_cancel`, which is expected to fail.
+Test: `test_depth_has_no_order_after_its_confirmed_cancel`.
+
+Cost: One confirmed heartbeat for each query. An engine without a leader for 1 s gives 503. The check needs rule version 4.

@@ -1,6 +1,6 @@
 # set_balance_counts_fill_twice: `set-balance` counts an order twice in the firm's credit
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,7 +9,8 @@ is repeated or the day starts.
 
 Cause: `on_usage_report` adds the fills at the last report to the open amounts of the earlier ones.
 
-Fix: Not attempted. The use has to come from the engines' counters alone, under a new rule. The error overstates the
-credit.
+Fix: An engine's trades and its report share a channel. Under rule version 4, the measurement excludes each trade that follows its engine's report.
 
-Test: `test_lowered_balance_retains_a_filled_order_once`, which is expected to fail.
+Test: `test_lowered_balance_retains_a_filled_order_once`.
+
+Cost: One branch for each run of trades, and two lookups for each trade while a measurement is open.

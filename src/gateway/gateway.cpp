@@ -70,7 +70,7 @@ void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
       on_sequencer_datagram(datagram);
     }
   } else if (datagram.kind == MessageKind::kExposureRequest) [[unlikely]] {
-    gateway::answer_exposure_request(datagram, accounts_, gaps_,
+    gateway::answer_exposure_request(datagram, accounts_, engines_, gaps_,
                                      health_.find_unavailable_state() == nullptr, node_.transport);
   } else if (datagram.kind == MessageKind::kExposureReply) [[unlikely]] {
     health_.on_peer_reply(datagram, now.monotonic);

@@ -248,6 +248,25 @@ void AdminProcessor::hash_part(std::size_t index) {
   }
 }
 
+// Unlike check_part, it continues after a refusal: the rows of an instrument import are
+// independent.
+void AdminProcessor::check_addition_part(std::size_t index) {
+  const AdminRequest& request = active_->batch[index];
+  if (const auto step = active_->dry_run->try_request(request, index); !step) {
+    report_import_finding(index, step.error());
+  } else if (is_superseded(request)) {
+    report_import_finding(index, kSuperseded);
+  }
+  if (index + 1 < active_->batch.size()) {
+    return;
+  }
+  if (const auto refusal = active_->first_refusal) {
+    complete_active_request(refusal->second, refusal->first);
+  } else {
+    begin_phase(&AdminProcessor::apply_part);
+  }
+}
+
 void AdminProcessor::check_part(std::size_t index) {
   const auto step = active_->dry_run->try_request(active_->batch[index], index);
   if (!step) {
@@ -416,7 +435,11 @@ void AdminProcessor::admit_request() {
     begin_phase(&AdminProcessor::check_import_part);
   } else if (active_->batch.size() > 1) {
     active_->dry_run = std::make_unique<DryRun>(state_);
-    begin_phase(&AdminProcessor::check_part);
+    const bool lists_refusals = state_.get_rule_version() >= RuleVersion::kRelease041 &&
+                                active_->batch[0].event.type == EventType::kInstrumentChanged &&
+                                active_->batch[0].instrument_change == InstrumentChange::kAdd;
+    begin_phase(lists_refusals ? &AdminProcessor::check_addition_part
+                               : &AdminProcessor::check_part);
   } else {
     begin_phase(&AdminProcessor::apply_part);
   }

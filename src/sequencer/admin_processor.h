@@ -40,6 +40,7 @@ class AdminProcessor {
   void on_status_report(const InstrumentStatus& status) { actions_.on_status_report(status); }
   [[nodiscard]] const EngineCommands& get_engine_commands() const { return commands_; }
   [[nodiscard]] EngineSets& get_engine_sets() { return actions_.get_engine_sets(); }
+  [[nodiscard]] RetainedCredits& get_retained_credits() { return actions_.get_retained_credits(); }
   void on_usage_report(NodeId engine, const UsageReport& report) {
     actions_.on_usage_report(engine, report);
   }
@@ -93,6 +94,7 @@ class AdminProcessor {
 
   void hash_part(std::size_t index);
   void check_part(std::size_t index);
+  void check_addition_part(std::size_t index);
   void apply_part(std::size_t index);
   void check_import_part(std::size_t index);
   void check_import_result(std::size_t index);

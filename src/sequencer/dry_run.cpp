@@ -102,7 +102,7 @@ void DryRun::add_old_credit(AccountIndex source_index) {
           .units;
 }
 
-// A lowered balance frees its credit only once the engines have reported the account's use.
+// A lowered balance keeps the credit that the account may have used; see compute_max_use.
 void DryRun::add_credit_change(const AccountLedger& ledger) {
   const auto change = credit_changes_.find(ledger.account_id);
   if (change == credit_changes_.end()) {
@@ -113,7 +113,7 @@ void DryRun::add_credit_change(const AccountLedger& ledger) {
   if (const auto old_ledger = source_.find_ledger(ledger.account_id)) {
     const Money old_credit =
         source_.get_risk_settings().compute_credit(ledger.account_id, old_ledger->balance);
-    credit = std::max(credit, old_credit);
+    credit = source_.get_risk_settings().compute_credit(ledger.account_id, credit);
     firm_credits_[to_underlying(old_ledger->firm_id)].increase -= old_credit.units;
     previous_credit = old_ledger->firm_id == ledger.firm_id ? old_credit : Money{};
   }

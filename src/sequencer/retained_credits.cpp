@@ -22,6 +22,10 @@ void retain_credit(ExchangeState& state, AccountId account_id, Money amount) {
 Money compute_max_use(const AccountLedger& ledger, ExposureMode mode, const ExchangeState& state) {
   const Money max_use =
       std::max(ledger.balance, state.get_risk_settings().get_retained_credit(ledger.account_id));
+  if (!ledger.is_net() && state.get_market().phase == MarketPhase::kClosed &&
+      state.get_rule_version() >= RuleVersion::kRelease041) {
+    return std::min(max_use, ledger.filled);
+  }
   if (!ledger.is_net() || mode == ExposureMode::kNet) {
     return max_use;
   }
@@ -87,6 +91,26 @@ void RetainedCredits::on_usage_report(ExchangeState& state, EngineId engine_id,
                                : ledger.filled + measurement.open_amount);
   measurements_.erase(entry);
   retain_credit(state, report.account_id, use > ledger.balance ? use : Money{});
+}
+
+void RetainedCredits::exclude_trades(const ExchangeState& state, EngineId engine_id, Bytes trades) {
+  if (state.get_rule_version() < RuleVersion::kRelease041) {
+    return;
+  }
+  while (const auto trade = consume_value<Trade>(trades)) {
+    for (const AccountId account_id : {trade->maker.account_id, trade->taker.account_id}) {
+      const auto entry = measurements_.find(account_id);
+      if (entry == measurements_.end() ||
+          (entry->second.awaited_engines & make_engine_mask(engine_id)) != 0) {
+        continue;
+      }
+      // A net account's use does not include `filled`, and a saturated one lacks the trade.
+      if (const AccountLedger ledger = *state.find_ledger(account_id);
+          !ledger.is_net() && ledger.filled != kMaxFilled) {
+        entry->second.open_amount -= compute_notional(trade->price, trade->quantity);
+      }
+    }
+  }
 }
 
 void RetainedCredits::release_credit(ExchangeState& state, AccountId account_id) {

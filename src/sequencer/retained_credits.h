@@ -26,6 +26,9 @@ class RetainedCredits {
   static void retain_break_value(ExchangeState& state, const StreamEvent& event);
   void measure_break(const ExchangeState& state, const StreamEvent& event, EngineMask engines);
   void on_usage_report(ExchangeState& state, EngineId engine_id, const UsageReport& report);
+  /// `trades` follow in the engine's channel, and are in the ledgers. Those after its usage report
+  /// are excluded from the measurement, whose open amount has their orders.
+  void exclude_trades(const ExchangeState& state, EngineId engine_id, Bytes trades);
   /// The account's use is known to be within its balance.
   void release_credit(ExchangeState& state, AccountId account_id);
   /// Releases one account for a new day. Returns false if none is left.
@@ -39,10 +42,10 @@ class RetainedCredits {
   struct Measurement {
     Sequence sequence{};  // Of the account's newest change. Reports for earlier ones are ignored.
     EngineMask awaited_engines = 0;
-    /// A bound from before the change. The reports can exceed it, because a trade after one
-    /// engine's report counts as both open and filled.
+    /// A bound from before the change. The reports can exceed it, because before rule version 4
+    /// a trade after one engine's report counts as both open and filled.
     Money max_use;
-    Money open_amount;
+    Money open_amount;  // Less the excluded trades.
     MoneyCounter buy_counter;
   };
 

@@ -226,6 +226,9 @@ std::size_t Sequencer::apply_trades(Bytes messages) {
     offset += sizeof(Trade);
   } while (offset < end);
   publish_reports();
+  if (RetainedCredits& credits = admin_.get_retained_credits(); !credits.is_empty()) [[unlikely]] {
+    credits.exclude_trades(state_, static_cast<EngineId>(command_peer_.index), messages.first(end));
+  }
   return end;
 }
 

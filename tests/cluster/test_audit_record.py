@@ -261,8 +261,8 @@ def test_changed_line_without_a_checksum_is_replaced(start_exchange, tmp_path, i
     records = desk.fetch_audit_records()
     cluster.run_command("down")
     paths = sorted(cluster.directory.glob("data/admin-*/*.jsonl"), key=os.path.getsize)
-    texts = {path.name: re.sub(r'"version":3,"checksum":"\w+"', '"version":2', path.read_text())
-             for path in paths}
+    texts = {path.name: re.sub(r'"version":3,"offset":\d+,"checksum":"\w+"', '"version":2',
+                               path.read_text()) for path in paths}
     for node in cluster.get_nodes("admin"):
         for name, text in texts.items():
             (node.data_directory / name).write_text(text)

@@ -4,6 +4,8 @@ import json
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from decimal import Decimal
 
 import pytest
 
@@ -15,9 +17,8 @@ from support.waiting import TIMEOUT_SECONDS, wait_until
 from test_request_outcomes import execute_match, post_action
 
 
-def mark_open_bug(reason, is_transient=False):
-    """A transient wrong answer ends after a few seconds, so a stalled host can miss it."""
-    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=not is_transient)
+def mark_open_bug(reason):
+    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=True)
 
 
 def fail_unless_equal(actual, expected):
@@ -37,16 +38,8 @@ def add_engine(cluster, skipped_node_name=None):
     cluster.run_command("restart", *(name for name in cluster.nodes if name != skipped_node_name))
 
 
-def test_credit_is_conserved_while_it_moves_between_shards(start_exchange):
-    cluster = start_exchange(options=["--account-services=4"])
-    desk, node = RiskDesk(cluster), cluster.nodes["admin-0"]
-    desk.run_command("firm create NORTH")
-    for account_id in (1, 2):
-        desk.run_command("account set-firm", account_id, "NORTH")
-        desk.run_command("account kill", account_id)  # Its withdrawals then need no gateway.
-    for index in (1, 3):  # The second shard is read later.
-        cluster.nodes[f"account-service-{index}"].set_fault_rules(
-            {"kinds": ["snapshot_request"], "delay_ms": 20})
+@contextmanager
+def move_credit_continuously(node):
     is_done = threading.Event()
 
     def move_credit():
@@ -58,11 +51,38 @@ def test_credit_is_conserved_while_it_moves_between_shards(start_exchange):
     with ThreadPoolExecutor() as executor:
         mover = executor.submit(move_credit)
         try:
-            credits = {desk.fetch_json("firm show NORTH")["credit"] for _ in range(20)}
+            yield
         finally:
             is_done.set()
         mover.result()
+
+
+def test_credit_is_conserved_while_it_moves_between_shards(start_exchange):
+    cluster = start_exchange(options=["--account-services=4"])
+    desk, node = RiskDesk(cluster), cluster.nodes["admin-0"]
+    desk.run_command("firm create NORTH")
+    for account_id in (1, 2):
+        desk.run_command("account set-firm", account_id, "NORTH")
+        desk.run_command("account kill", account_id)  # Its withdrawals then need no gateway.
+    for index in (1, 3):  # The second shard is read later.
+        cluster.nodes[f"account-service-{index}"].set_fault_rules(
+            {"kinds": ["snapshot_request"], "delay_ms": 20})
+    with move_credit_continuously(node):
+        credits = {desk.fetch_json("firm show NORTH")["credit"] for _ in range(20)}
     assert credits == {"2000000.0000"}
+
+
+def test_listed_balances_are_of_one_sequence_while_credit_moves(cluster, desk):
+    desk.run_command("firm create NORTH")
+    for account_id in (1, 2):
+        desk.run_command("account set-firm", account_id, "NORTH")
+    session = open_session(cluster)  # Only account 1 has a gateway's view, which is read later.
+    session.enter_order(1)
+    cluster.gateways[0].set_fault_rules({"kinds": ["exposure_request"], "delay_ms": 20})
+    with move_credit_continuously(cluster.nodes["admin-0"]):
+        lists = [desk.fetch_json(f"account {query} --firm NORTH")["accounts"]
+                 for query in ["list", "top"] * 5]
+    assert {sum(Decimal(row["balance"]) for row in rows) for rows in lists} == {2_000_000}
 
 
 def test_exposure_from_the_engines_is_that_of_one_instant(cluster, desk):
@@ -83,18 +103,16 @@ def test_exposure_from_the_engines_is_that_of_one_instant(cluster, desk):
         assert query.result()["buy_exposure"] in ("1000.0000", "2000.0000", None)
 
 
-@mark_open_bug("account_show_reports_canceled_orders: a gateway's view has no read barrier",
-               is_transient=True)
 def test_account_has_no_reservation_after_a_confirmed_cancel(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)
     cluster.gateways[0].set_fault_rules({"sources": ["engine"], "drop": 1})
     desk.apply_action("account cancel-orders 1")
-    fail_unless_equal(desk.fetch_json("account show 1")["reserved"] or "0.0000", "0.0000")
+    account = desk.fetch_json("account show 1")
+    assert account["reserved"] == "0.0000" and "reserved" not in account["owner"]
+    assert desk.fetch_json("account list --limit 1")["accounts"][0]["reserved"] == "0.0000"
 
 
-@mark_open_bug("market_depth_shows_canceled_order: the feed's book has no read barrier",
-               is_transient=True)
 def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)
@@ -108,11 +126,10 @@ def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):
     desk.run_command("account cancel-orders 1")
     for node in backups:
         node.pause()
-    _, text = cluster.nodes["admin-0"].send_request("GET", "/api/v1/market/depth?symbol=SYM000")
-    fail_unless_equal(json.loads(text).get("bids", []), [])
+    for query in ("depth?symbol=SYM000", "prices"):
+        assert cluster.nodes["admin-0"].send_request("GET", f"/api/v1/market/{query}")[0] == 503
 
 
-@mark_open_bug("set_balance_counts_fill_twice: a later fill is added to an earlier open amount")
 def test_lowered_balance_retains_a_filled_order_once(cluster, desk):
     buyer, seller = open_session(cluster), open_session(cluster, 2)
     buyer.enter_order(50)
@@ -127,7 +144,7 @@ def test_lowered_balance_retains_a_filled_order_once(cluster, desk):
     for node in cluster.get_nodes("engine-1"):
         node.resume()
     desk.run_command(command)
-    fail_unless_equal(desk.fetch_json("account show 1")["credit"], "5000.0000")
+    assert desk.fetch_json("account show 1")["credit"] == "5000.0000"
 
 
 @mark_open_bug("superseded-in-doubt: a generation starts without the issue times")

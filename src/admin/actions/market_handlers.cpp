@@ -1,5 +1,6 @@
 #include <xxhash.h>
 
+#include <boost/algorithm/string/join.hpp>
 #include <set>
 #include <sstream>
 
@@ -160,6 +161,19 @@ ApiResult<Json> import_instruments(Call& call) {
     return problem ? file.format_location(index, "engine") + ": " + *problem
                    : file.format_location(index, "symbol");
   };
+  call.set_result_handler(
+      [batch, format_subject](ApiResult<Json> result, std::span<const ImportFinding> findings) {
+        if (!result && !findings.empty()) {
+          std::vector<std::string> lines;
+          for (const ImportFinding& finding : findings) {
+            const AdminRequest& request = batch.at(finding.index);
+            lines.push_back(fmt::format("{}: {}", format_subject(finding.index, request),
+                                        describe_refusal_cause(finding.status, request)));
+          }
+          result.error().message = boost::join(lines, "\n");
+        }
+        return result;
+      });
   return call.submit_batch(std::move(batch), format_subject).map([&](Json result) {
     return file.add_summary(std::move(result));
   });

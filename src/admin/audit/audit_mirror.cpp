@@ -162,7 +162,7 @@ void AuditMirror::start_threads() {
 
 std::uint64_t AuditMirror::append_record(std::uint64_t number, Json record) {
   const std::lock_guard lock{mutex_};
-  appended_size_ = store_.append_record(number, std::move(record));
+  appended_size_ = store_.append_record(number, std::move(record), has_line_offsets());
   condition_.notify_all();
   return appended_size_;
 }
@@ -299,7 +299,8 @@ void AuditMirror::import_kill_records(std::vector<Json> records) {
     if (!unreleased_sizes_.contains(key)) {
       const auto [entry, is_new] = imported_sizes_.try_emplace(key);
       if (is_new) {
-        appended_size_ = store_.append_record(store_.allocate_number(), std::move(record));
+        appended_size_ =
+            store_.append_record(store_.allocate_number(), std::move(record), has_line_offsets());
         entry->second = appended_size_;
         condition_.notify_all();
       }

@@ -90,6 +90,9 @@ class AuditMirror {
 
   void keep_copy_current(Destination& destination, const std::function<Result<>()>& write_copy,
                          const std::stop_token& stop_token);
+  [[nodiscard]] bool has_line_offsets() const {
+    return cluster_.get_rule_version() >= RuleVersion::kRelease041;
+  }
   void recover_spooled_records();
   void import_kill_records(std::vector<Json> records);
   /// Waits for the event loop, so the caller must not hold `mutex_`.

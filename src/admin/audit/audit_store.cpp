@@ -17,6 +17,7 @@ namespace kestrel::admin {
 namespace {
 
 constexpr const char* kReserveFileName = "reserved-space";
+constexpr std::string_view kOffsetPrefix = R"(,"offset":)";
 constexpr std::size_t kReserveSize = 256 << 10;
 constexpr std::uint64_t kMaxLineSize = 2 * AuditStore::kChunkSize;
 static_assert(kMaxAdminBatchSize * std::size("4294967295") + (1 << 20) <= kMaxLineSize,
@@ -33,6 +34,14 @@ bool has_valid_end(std::string_view line) {
   return (line.size() > kSuffixSize &&
           line.ends_with(format_checksum(line.substr(0, line.size() - kSuffixSize)))) ||
          is_legacy_line(line);
+}
+
+/// Returns whether `line` states another offset than `offset`. It has a valid end, and no newline.
+bool is_displaced_line(std::string_view line, std::uint64_t offset) {
+  line = line.substr(0, line.rfind(R"(,"checksum":)"));
+  const std::size_t value_index = line.find_last_not_of("0123456789") + 1;
+  return line.substr(0, value_index).ends_with(kOffsetPrefix) &&
+         parse_unsigned(line.substr(value_index)) != offset;
 }
 
 /// Returns the size of the whole lines at the start of `text` that `accepts_line`.
@@ -135,7 +144,7 @@ std::uint64_t AuditStore::allocate_number() {
   return ++last_number_;
 }
 
-std::uint64_t AuditStore::append_record(std::uint64_t number, Json record) {
+std::uint64_t AuditStore::append_record(std::uint64_t number, Json record, bool has_offset) {
   const Json sequence = record.value("sequence", Json());
   const std::lock_guard lock{mutex_};
   if (sequence.is_number()) {
@@ -143,11 +152,15 @@ std::uint64_t AuditStore::append_record(std::uint64_t number, Json record) {
   }
   ++last_order_.second;
   record.erase("checksum");
+  record.erase("offset");
   record["order"] = last_order_;
   record["number"] = number;
   record["version"] = kFormatVersion;
   std::string prefix = format_json(record);
   prefix.pop_back();
+  if (has_offset) {
+    prefix += fmt::format("{}{}", kOffsetPrefix, synced_size_ + unsynced_lines_.size());
+  }
   unsynced_lines_ += prefix + format_checksum(prefix) + "\n";
   return file_sizes_[own_file_name_] = synced_size_ + unsynced_lines_.size();
 }
@@ -206,7 +219,8 @@ Result<std::vector<Json>> AuditStore::read_records(const Json& filter, std::size
   }
   records.erase(records.begin(), records.end() - std::min(records.size(), limit));
   for (Json& record : records) {
-    for (const char* key : {"order", "number", "version", "checksum", "attempt", "request_hash"}) {
+    for (const char* key :
+         {"order", "number", "version", "offset", "checksum", "attempt", "request_hash"}) {
       record.erase(key);
     }
   }
@@ -230,7 +244,8 @@ Result<std::string> AuditStore::read_lines(const std::string& file_name,
   }
   KESTREL_RETURN_IF_ERROR(text);
   text->resize(measure_lines(*text, [&](std::string_view line) {
-    return is_valid_line(line) && !is_changed_line(file_name, line);
+    return is_valid_line(line) && !is_changed_line(file_name, line) &&
+           !is_displaced_line(line, offset + (line.data() - text->data()));
   }));
   if (text->empty()) {
     return make_error("{} has a corrupt line at offset {}", (directory_ / file_name).native(),
@@ -260,13 +275,19 @@ Result<> AuditStore::repair_lines(const std::string& file_name, std::uint64_t of
   std::unique_lock lock{mutex_};
   const std::uint64_t size = file_name == own_file_name_ ? synced_size_ : file_sizes_.at(file_name);
   lock.unlock();
-  lines = lines.substr(0, std::min(measure_valid_lines(lines), size - std::min(size, offset)));
+  lines = lines.substr(0, measure_valid_lines(lines));
+  if (file_name == own_file_name_ || offset >= size) {
+    lines = lines.substr(0, size - std::min(size, offset));
+  }
   const std::filesystem::path path = directory_ / file_name;
   const FileDescriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivateFileMode)};
   const bool is_written = ::pwrite(file.get(), lines.data(), lines.size(),
                                    static_cast<off_t>(offset)) == std::ssize(lines) &&
                           ::fsync(file.get()) == 0;
   add_checksums(file_name, offset, lines);
+  if (is_written && !lines.empty() && offset + lines.size() > size) {
+    record_copy(file_name, offset + lines.size(), lines);
+  }
   return is_written ? Result<>{} : make_errno_error("cannot repair {}", path.native());
 }
 
@@ -388,7 +409,7 @@ Result<> AuditStore::visit_lines_backward(const std::string& file_name, std::uin
       if (offset == 0 && end > 0) {
         break;
       }
-      if (!visit_line(std::string_view{text}.substr(offset))) {
+      if (!visit_line(std::string_view{text}.substr(offset), end + offset)) {
         return {};
       }
       text.resize(offset);
@@ -405,9 +426,10 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
                      : fmt::format("\"{}\":{}", filter.begin().key(), format_json(filter.front()));
   std::set<std::uint64_t> numbers;
   bool is_valid = true;
-  KESTREL_RETURN_IF_ERROR(visit_lines_backward(file.first, file.second, [&](std::string_view line) {
+  const auto visit_line = [&](std::string_view line, std::uint64_t offset) {
     line.remove_suffix(1);
-    is_valid = has_valid_end(line) && !is_changed_line(file.first, line);
+    is_valid = has_valid_end(line) && !is_changed_line(file.first, line) &&
+               !is_displaced_line(line, offset);
     if (is_valid && (line.find(required_text) != std::string_view::npos ||
                      line.find(kAccountRangesKey) != std::string_view::npos ||
                      line.find("\"account_ids\":") != std::string_view::npos ||
@@ -421,7 +443,8 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
       }
     }
     return is_valid && numbers.size() < limit;
-  }));
+  };
+  KESTREL_RETURN_IF_ERROR(visit_lines_backward(file.first, file.second, visit_line));
   if (!is_valid) {
     return make_error("{} has a line that is corrupt, or not an audit record of version 1 to {}",
                       (directory_ / file.first).native(), kFormatVersion);

@@ -37,8 +37,9 @@ class AuditStore {
   [[nodiscard]] std::uint64_t allocate_number();
   /// Appends `record` in memory, and returns the file's new size. It supersedes any earlier record
   /// with the same `number`, and in any file an unknown outcome of its "attempt". Never waits for
-  /// the disk.
-  std::uint64_t append_record(std::uint64_t number, Json record);
+  /// the disk. With `has_offset`, the line states its "offset", so that a reader detects removed
+  /// lines. That needs rule version 4: release 0.4.0 would copy the field into another line.
+  std::uint64_t append_record(std::uint64_t number, Json record, bool has_offset = false);
   /// Makes the appended records durable. For one thread at a time.
   [[nodiscard]] Result<> sync_own_file();
   /// Allocates disk space for sync_before_exit.
@@ -59,12 +60,14 @@ class AuditStore {
   /// Durably appends another node's `lines`. Does nothing unless the local copy ends at `offset`.
   [[nodiscard]] Result<> copy_lines(const std::string& file_name, std::uint64_t offset,
                                     std::string_view lines);
-  /// Durably overwrites what the local copy has from `offset` on with another node's `lines`.
+  /// Durably overwrites what the local copy has from `offset` on with another node's `lines`. They
+  /// can extend another process's file.
   [[nodiscard]] Result<> repair_lines(const std::string& file_name, std::uint64_t offset,
                                       std::string_view lines);
 
  private:
-  using LineVisitor = std::function<bool(std::string_view line)>;  // Returns whether to continue.
+  /// Returns whether to continue.
+  using LineVisitor = std::function<bool(std::string_view line, std::uint64_t offset)>;
   /// A logical clock: the highest stream sequence that the writer knew of, and a counter that
   /// exceeds that of every record it had seen. The sequence orders the actions of nodes that cannot
   /// reach each other.

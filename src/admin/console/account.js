@@ -84,6 +84,7 @@ const OWNER_STATES = {
   active: ["active", "ok"],
   inactive: ["not logged in", "muted"],
   stream_gap: ["stream gap", "warning"],
+  lagging: ["gateway lagging", "warning"],
   unresponsive: ["gateway unresponsive", "warning"],
 };
 

@@ -81,6 +81,7 @@ ApiResult<Json> list_accounts(Call& call) {
   truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX),
                 [](const AccountUsage& row) { return row.ledger->account_id; });
   add_reserved_amounts(call, copy->first_sequence, rows);
+  std::ranges::for_each(rows, &AccountUsage::revert_to_ledger);
   return describe_rows(rows, *copy, *firms);
 }
 
@@ -91,6 +92,7 @@ ApiResult<Json> list_top_accounts(Call& call) {
   KESTREL_RETURN_IF_ERROR(firms);
   std::vector<AccountUsage> rows(copy->ledgers.begin(), copy->ledgers.end());
   add_reserved_amounts(call, copy->first_sequence, rows);
+  std::ranges::for_each(rows, &AccountUsage::revert_to_ledger);
   truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(kDefaultTopCount),
                 [](const AccountUsage& row) {
                   return std::pair{-compute_utilization(row), row.ledger->account_id};

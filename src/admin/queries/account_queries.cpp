@@ -27,11 +27,17 @@ Json describe_view(const GatewayView& view) {
 }
 
 /// Also copies the view into `usage`.
-Json fetch_owner_view(ClusterReader& reader, AccountUsage& usage) {
+Json fetch_owner_view(Call& call, AccountUsage& usage) {
   const AccountLedger& ledger = *usage.ledger;
   GatewayViews result;
+  bool is_lagging = false;
   if (ledger.owner != kNoGateway) {
-    result = reader.fetch_views({{ledger.owner, {ledger.account_id}}}, ledger.last_sequence);
+    is_lagging = !list_lagging_gateways(call, {&ledger.owner, 1}).empty();
+    result =
+        call.get_reader().fetch_views({{ledger.owner, {ledger.account_id}}}, ledger.last_sequence);
+  }
+  if (is_lagging && !result.views.empty() && !result.views.front().header.has_stream_gap) {
+    return {{"gateway", describe_gateway(ledger.owner)}, {"state", "lagging"}};
   }
   if (!result.views.empty()) {
     usage.copy_view(result.views.front());
@@ -126,7 +132,7 @@ ApiResult<Json> show_account(Call& call) {
   KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
       call.get_reader(), snapshot->sequence, add_reference_data));
   AccountUsage usage{ledger};
-  Json owner = fetch_owner_view(call.get_reader(), usage);
+  Json owner = fetch_owner_view(call, usage);
   add_engine_totals(call, {&usage, 1});
   const auto& [ledger_pointer, balance, filled, view_sequence, reserved, open_order_count,
                buy_exposure, sell_exposure] = usage;

@@ -1,6 +1,7 @@
 #include "admin/queries/account_usage.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 #include <vector>
 
 namespace kestrel::admin {
@@ -17,6 +18,19 @@ void AccountUsage::copy_view(const GatewayView& view) {
   open_order_count = exposure.open_order_count;
   buy_exposure = exposure.buy_exposure;
   sell_exposure = exposure.sell_exposure;
+}
+
+void AccountUsage::revert_to_ledger() {
+  const bool exceeds_earlier_balance = balance != ledger->balance && get_use() > ledger->balance;
+  if (!reserved || exceeds_earlier_balance || filled < ledger->filled) {
+    reserved.reset();
+    open_order_count.reset();
+  } else {
+    *reserved += filled - ledger->filled;
+  }
+  balance = ledger->balance;
+  filled = ledger->filled;
+  view_sequence = {};
 }
 
 namespace {
@@ -104,6 +118,12 @@ ApiResult<LedgerCopy> fetch_all_ledgers(Call& call) {
       [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
 }
 
+std::vector<GatewayId> list_lagging_gateways(Call& call, std::span<const GatewayId> gateway_ids) {
+  return call.get_cluster().get_rule_version() >= RuleVersion::kRelease041
+             ? call.get_reader().list_lagging_gateways(gateway_ids)
+             : std::vector<GatewayId>{};
+}
+
 void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts) {
   std::map<GatewayId, AccountIds> account_ids;
   boost::unordered_flat_map<AccountId, AccountUsage*> rows_by_id;
@@ -112,6 +132,11 @@ void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUs
       account_ids[row.ledger->owner].push_back(row.ledger->account_id);
       rows_by_id.emplace(row.ledger->account_id, &row);
     }
+  }
+  const auto owner_ids = std::views::keys(account_ids);
+  for (const GatewayId gateway_id :
+       list_lagging_gateways(call, std::vector<GatewayId>(owner_ids.begin(), owner_ids.end()))) {
+    account_ids.erase(gateway_id);
   }
   for (const GatewayView& view : call.get_reader().fetch_views(account_ids, min_sequence).views) {
     rows_by_id.at(view.exposure.account_id)->copy_view(view);

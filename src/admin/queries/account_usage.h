@@ -33,6 +33,9 @@ struct AccountUsage {
 
   /// Ignores a view with a stream gap, which can be older than the ledger.
   void copy_view(const GatewayView& view);
+  /// Gives `balance` and `filled` the ledger's sequence. A later trade then counts as reserved, and
+  /// a use that the ledger cannot have becomes unknown.
+  void revert_to_ledger();
 };
 
 [[nodiscard]] ApiResult<LedgerCopy> fetch_all_ledgers(Call& call);
@@ -40,7 +43,11 @@ struct AccountUsage {
 [[nodiscard]] ApiResult<LedgerCopy> fetch_firm_ledgers(Call& call);
 /// As fetch_firm_ledgers, without the closed accounts.
 [[nodiscard]] ApiResult<LedgerCopy> fetch_open_ledgers(Call& call);
-/// Asks each account's owner, and the engines for those that are not active there.
+/// Returns the gateways whose views may lack an engine's response that was confirmed before this
+/// call. Requires Call::begin_read.
+[[nodiscard]] std::vector<GatewayId> list_lagging_gateways(Call& call,
+                                                           std::span<const GatewayId> gateway_ids);
+/// Asks each account's owner, and the engines for those that are not active or current there.
 void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts);
 
 /// Asks the engines about each of `accounts` whose `reserved` is still unknown. Requires

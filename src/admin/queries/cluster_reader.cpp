@@ -1,6 +1,8 @@
 #include "admin/queries/cluster_reader.h"
 
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 
 #include "admin/api/subject_errors.h"
 #include "stream/account_shards.h"
@@ -11,6 +13,8 @@ namespace {
 
 constexpr Duration kProgressTimeout = 3s;
 constexpr Duration kExposureTimeout = 1s;
+/// For the engines' progress, and then for a gateway to reach it.
+constexpr Duration kLagTimeout = 400ms;
 constexpr Duration kRetryInterval = 5ms;
 constexpr Duration kCancellationCheckInterval = 20ms;
 /// The leader can trail a backup briefly, so only a lasting denial proves a mismatch.
@@ -236,6 +240,91 @@ GatewayViews ClusterReader::fetch_views(
     result.unresponsive_gateways.push_back(GatewayId{gateway.index});
   }
   return result;
+}
+
+std::map<EngineId, EngineProgress> ClusterReader::fetch_engine_progress(
+    EngineMask engines, std::span<const GatewayId> gateway_ids, Duration timeout) {
+  const EngineProgressRequest request{++last_tag_};
+  std::map<EngineId, EngineProgress> results;
+  std::map<EngineId, ReadIndex> read_indexes;
+  const auto send_request = [&](EngineId engine_id) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      endpoint_->send(get_replica(make_engine_node(engine_id), index), kEngineProgressRequestKind,
+                      to_bytes(request), std::as_bytes(gateway_ids));
+    }
+  };
+  auto send_requests = make_retrying_poll([&](MonotonicTime) {
+    for (EngineMask mask = engines; mask != 0; mask &= mask - 1) {
+      send_request(static_cast<EngineId>(std::countr_zero(mask)));
+    }
+  });
+  const auto poll = [&, deadline = read_clocks().monotonic + timeout](MonotonicTime now) {
+    send_requests(now);
+    progress_ = engines != 0 && now < deadline ? Progress::kPartial : Progress::kComplete;
+  };
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto reply = consume_value<EngineProgressReply>(datagram.payload);
+    const auto engine_id = static_cast<EngineId>(datagram.source.index);
+    if (!reply || reply->tag != request.tag || results.contains(engine_id)) {
+      return;
+    }
+    ReadIndex& read_index = read_indexes[engine_id];
+    read_index.add_progress(reply->leader);
+    if (read_index.is_reached(reply->finished_index)) {
+      EngineProgress& result = results[engine_id] = {reply->feed_position};
+      while (const auto position = consume_value<ChannelPosition>(datagram.payload)) {
+        result.channel_positions.push_back(*position);
+      }
+      engines &= ~make_engine_mask(engine_id);
+    }
+  };
+  std::ignore = run_exchange("engine", poll, kEngineProgressReplyKind, on_reply);  // See `poll`.
+  return results;
+}
+
+std::vector<GatewayId> ClusterReader::list_lagging_gateways(
+    std::span<const GatewayId> gateway_ids) {
+  std::map<GatewayId, std::map<EngineId, ChannelPosition>> awaited_positions;
+  for (std::size_t begin = 0; begin < gateway_ids.size(); begin += kMaxProgressGatewayCount) {
+    const auto page =
+        gateway_ids.subspan(begin, std::min(gateway_ids.size() - begin, kMaxProgressGatewayCount));
+    for (const auto& [engine_id, progress] : fetch_engine_progress(
+             select_first_engines(context_.config.engine_count), page, kLagTimeout)) {
+      for (std::size_t index = 0; index < page.size(); ++index) {
+        awaited_positions[page[index]][engine_id] = progress.channel_positions.at(index);
+      }
+    }
+  }
+  const ExposureRequest request{++last_tag_};
+  auto send_requests = make_retrying_poll([&](MonotonicTime) {
+    for (const auto& [gateway_id, positions] : awaited_positions) {
+      endpoint_->send(make_gateway_node(gateway_id), MessageKind::kExposureRequest,
+                      to_bytes(request), {});
+    }
+  });
+  const auto poll = [&, deadline = read_clocks().monotonic + kLagTimeout](MonotonicTime now) {
+    send_requests(now);
+    progress_ =
+        !awaited_positions.empty() && now < deadline ? Progress::kPartial : Progress::kComplete;
+  };
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto header = consume_value<ExposureReply>(datagram.payload);
+    const auto entry = awaited_positions.find(GatewayId{datagram.source.index});
+    if (!header || header->tag != request.tag || entry == awaited_positions.end()) {
+      return;
+    }
+    bool is_current = true;
+    for (std::uint8_t index = 0;
+         const auto position = consume_value<ChannelPosition>(datagram.payload); ++index) {
+      is_current = is_current && *position >= entry->second[EngineId{index}];
+    }
+    if (is_current) {
+      awaited_positions.erase(entry);
+    }
+  };
+  std::ignore = run_exchange("gateway", poll, MessageKind::kExposureReply, on_reply);
+  const auto lagging_ids = std::views::keys(awaited_positions);
+  return {lagging_ids.begin(), lagging_ids.end()};
 }
 
 // Totals that are equal in two consecutive reads held between them.

@@ -9,6 +9,7 @@
 #include "stream/client/chain_walker.h"
 #include "stream/client/ledger_transfer.h"
 #include "stream/client/reference_loader.h"
+#include "wire/engine_progress.h"
 #include "wire/exposure_messages.h"
 #include "wire/outcome_messages.h"
 
@@ -38,6 +39,12 @@ struct EngineTotals {
   std::uint32_t open_order_count = 0;
 
   bool operator==(const EngineTotals&) const = default;
+};
+
+/// Covers the output that an engine had committed before a read began.
+struct EngineProgress {
+  FeedPosition feed_position;
+  std::vector<ChannelPosition> channel_positions;  // Of the requested gateways.
 };
 
 /// Blocking reads of the cluster's state, for one thread at a time. It has its own socket, so a
@@ -70,6 +77,15 @@ class ClusterReader {
   /// with a stream gap can be older than `min_sequence`.
   [[nodiscard]] GatewayViews fetch_views(
       const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence);
+
+  /// Has no entry for an engine that confirms none within `timeout`. Requires rule version 4, and
+  /// at most kMaxProgressGatewayCount gateways.
+  [[nodiscard]] std::map<EngineId, EngineProgress> fetch_engine_progress(
+      EngineMask engines, std::span<const GatewayId> gateway_ids, Duration timeout);
+  /// Returns those of the gateways that, after a short wait, still lack output that an answering
+  /// engine had committed before this call. Requires rule version 4.
+  [[nodiscard]] std::vector<GatewayId> list_lagging_gateways(
+      std::span<const GatewayId> gateway_ids);
 
   /// Asks the first `engine_count` engines. Returns std::nullopt unless each supplies current rows.
   /// The totals of a single account are those of one instant.

@@ -1,8 +1,11 @@
 #include <future>
+#include <mutex>
+#include <thread>
 
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "io/http_client.h"
+#include "wire/feed_packets.h"
 #include "wire/feed_routes.h"
 
 namespace kestrel::admin {
@@ -10,6 +13,8 @@ namespace {
 
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kQueryTimeout = 2s;
+constexpr Duration kProgressTimeout = 1s;
+constexpr Duration kRetryInterval = 2ms;
 constexpr std::uint32_t kDefaultLevelCount = 10;
 constexpr std::uint32_t kMaxLevelCount = 1000;
 
@@ -49,13 +54,60 @@ std::vector<FeedReplica> fetch_replicas(const Deployment& deployment, EngineId e
   return replicas;
 }
 
-/// Returns a discarded value if no replica answers.
-Json query_engine(const Deployment& deployment, EngineId engine_id, const std::string& target) {
-  const std::vector<FeedReplica> replicas = fetch_replicas(deployment, engine_id);
-  return !replicas.empty() && replicas[0].status.is_object()
-             ? fetch_json(deployment, *replicas[0].node, target, kQueryTimeout)
-             : Json(Json::value_t::discarded);
-}
+/// A feed's session and the number of its next message. They rise in this order.
+using FeedEnd = std::pair<std::string, std::uint64_t>;
+
+/// Queries a feed that has everything that its engine had committed before the query. Thread-safe.
+class FeedQuery {
+ public:
+  FeedQuery(ClusterAccess& cluster, std::string target)
+      : cluster_{cluster}, target_{std::move(target)} {}
+
+  /// Returns a discarded value if no such replica answers.
+  Json query_engine(const Deployment& deployment, EngineId engine_id) {
+    std::vector<FeedReplica> replicas = fetch_replicas(deployment, engine_id);
+    const bool is_serving = !replicas.empty() && replicas[0].status.is_object();
+    const std::optional<FeedEnd> end = is_serving ? fetch_end(engine_id) : std::nullopt;
+    const MonotonicTime deadline = read_clocks().monotonic + kProgressTimeout;
+    while (end && read_clocks().monotonic < deadline) {
+      for (const auto& [node, status] : replicas) {
+        if (status.is_object() &&
+            FeedEnd{status.at("session"), status.at("next_message_number")} >= *end) {
+          return fetch_json(deployment, *node, target_, kQueryTimeout);
+        }
+      }
+      std::this_thread::sleep_for(kRetryInterval);
+      replicas = fetch_replicas(deployment, engine_id);
+    }
+    return Json::value_t::discarded;
+  }
+
+ private:
+  /// Returns std::nullopt without a confirmed leader. Before rule version 4, any end suffices.
+  std::optional<FeedEnd> fetch_end(EngineId engine_id) {
+    if (cluster_.get_rule_version() < RuleVersion::kRelease041) {
+      return FeedEnd{};
+    }
+    const std::lock_guard lock{reader_mutex_};
+    const auto reader = cluster_.acquire_reader();
+    if (!reader) {
+      return std::nullopt;
+    }
+    const auto progress =
+        (*reader)->fetch_engine_progress(make_engine_mask(engine_id), {}, kProgressTimeout);
+    if (progress.empty()) {
+      return std::nullopt;
+    }
+    const auto [day_number, message_number] = progress.at(engine_id).feed_position;
+    const FeedSession session =
+        make_feed_session(cluster_.get_genesis().generation, day_number, engine_id);
+    return day_number == 0 ? FeedEnd{} : FeedEnd{trim_text(session), message_number};
+  }
+
+  ClusterAccess& cluster_;
+  std::string target_;
+  std::mutex reader_mutex_;  // Keeps a query to one reader's socket.
+};
 
 /// Returns `query(deployment, engine_id)` of each engine. They run in parallel.
 std::vector<Json> query_engines(Call& call, auto query) {
@@ -140,9 +192,8 @@ ApiResult<Json> list_prices(Call& call) {
   KESTREL_RETURN_IF_ERROR(check_feed_enabled(call));
   std::multimap<std::string, std::pair<EngineId, Json>> rows_by_symbol;
   std::vector<std::size_t> unavailable_engines;
-  const auto query_prices = [](const Deployment& deployment, EngineId engine_id) {
-    return query_engine(deployment, engine_id, kFeedPricesPath);
-  };
+  FeedQuery query{call.get_cluster(), kFeedPricesPath};
+  const auto query_prices = std::bind_front(&FeedQuery::query_engine, &query);
   for (std::size_t index = 0; const Json& rows : query_engines(call, query_prices)) {
     if (rows.is_array()) {
       for (const Json& row : rows) {
@@ -190,10 +241,10 @@ ApiResult<Json> show_depth(Call& call) {
   if (!engine_id) {
     return make_api_error(kUnknownInstrument, "{}: unknown instrument", trim_text(symbol));
   }
-  Json depth =
-      query_engine(*call.get_cluster().load_current_deployment(), *engine_id,
-                   format_target(kFeedDepthPath, {{"symbol", std::string{trim_text(symbol)}},
-                                                  {"levels", std::to_string(level_count)}}));
+  FeedQuery query{call.get_cluster(),
+                  format_target(kFeedDepthPath, {{"symbol", std::string{trim_text(symbol)}},
+                                                 {"levels", std::to_string(level_count)}})};
+  Json depth = query.query_engine(*call.get_cluster().load_current_deployment(), *engine_id);
   if (!depth.is_object()) {
     return make_unavailable_error(to_underlying(*engine_id));
   }

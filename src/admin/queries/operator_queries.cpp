@@ -59,6 +59,7 @@ ApiResult<Json> list_audit_records(Call& call) {
   auto records = call.get_audit().get_store().read_records(filter, limit + 1);
   if (!records) {
     call.get_audit().repair_files();
+    std::ignore = call.get_audit().copy_from_peers();  // A repaired file can have been too short.
     records = call.get_audit().get_store().read_records(filter, limit + 1);
   }
   if (records && records->empty() && request_id && !firm_name) {

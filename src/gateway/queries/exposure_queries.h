@@ -6,6 +6,7 @@ namespace kestrel::gateway {
 
 /// Answers a kExposureRequest. Ignores a malformed one.
 void answer_exposure_request(const Datagram& datagram, const AccountTable& accounts,
-                             const GapTracker& stream, bool has_all_groups, Transport& transport);
+                             std::span<const EngineLink> engines, const GapTracker& stream,
+                             bool has_all_groups, Transport& transport);
 
 }  // namespace kestrel::gateway
