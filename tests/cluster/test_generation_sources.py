@@ -132,6 +132,7 @@ def test_actions_that_only_the_journal_has_do_not_apply_again(start_exchange):
     commands = [f"{action} --request-id id-{index}" for index, action in enumerate(actions)]
     commands.append(f"login reset-password U00003 --request-id {'1f' * 16}")
     results = [desk.fetch_json(command) for command in commands]
+    results[-1]["password"] = None  # A repeat in a later generation returns no secret.
     for command in ["instrument resume SYM000", "account kill 1"]:
         desk.run_command(command)
     stop_and_remove(cluster, "log-*")
