@@ -54,7 +54,10 @@ class StallMeter {
     auto sorted_samples = samples_;
     std::ranges::sort(sorted_samples);
     const std::uint8_t median = sorted_samples[kSampleCount / 2];
-    share_ = {lower >= kCriticalPercent ? std::max(median, lower) : median,
+    busy_period_count_ = is_busy_ ? busy_period_count_ + 1 : 0;
+    // At the start of a burst, the backups have yet to report theirs.
+    const bool is_critical = lower >= kCriticalPercent && busy_period_count_ >= kSampleCount;
+    share_ = {is_critical ? std::max(median, lower) : median,
               std::max(sorted_samples[kSampleCount - 3], higher)};
     is_busy_ = log_offset >= start_offset_ + kMinBusyBytes;
     start_time_ = now;
@@ -79,6 +82,7 @@ class StallMeter {
   Duration stall_time_{};
   std::array<std::uint8_t, kSampleCount> samples_{};
   std::size_t period_count_ = 0;
+  std::size_t busy_period_count_ = 0;  // In a row.
   StallShare share_;
   bool is_busy_ = false;
 };

@@ -64,7 +64,6 @@ class CriticalStarvationTest : public StarvationTest, public testing::WithParamI
 
   /// Stops the replicas of `indexes` for 15 ms of every 20.
   void starve_replicas_for(std::initializer_list<std::uint8_t> indexes, Duration duration) {
-    run_for(GetParam() * 1ms);
     for (auto count = duration / 5ms; count > 0; --count) {
       for (const std::uint8_t index : indexes) {
         hosts[index].is_paused = (count + index) % 4 != 1;
@@ -75,11 +74,21 @@ class CriticalStarvationTest : public StarvationTest, public testing::WithParamI
 };
 
 TEST_P(CriticalStarvationTest, LeaderHandsOverWithin400Milliseconds) {
+  run_for(1s + GetParam() * 1ms);
   starve_replicas_for({0}, 400ms);
   EXPECT_EQ(get_total("elections_won"), 2);
 }
 
+TEST_P(CriticalStarvationTest, LeaderStaysThroughAShortBurstOfAQuietGroup) {
+  const double busy_probability = std::exchange(proposal_probability, 0);
+  run_for(1s + GetParam() * 1ms);
+  proposal_probability = busy_probability;
+  starve_replicas_for({0}, 450ms);
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
 TEST_P(CriticalStarvationTest, LeaderStaysIfEveryReplicaIsStarved) {
+  run_for(1s + GetParam() * 1ms);
   starve_replicas_for({0, 1, 2}, 2s);
   EXPECT_EQ(get_total("elections_won"), 1);
 }
