@@ -88,7 +88,11 @@ void ExchangeState::load_state(Bytes& checkpoint) {
 }
 
 void ExchangeState::apply_reference_event(const StreamEvent& event) {
-  reference_data_.apply_event(event);
+  if (event.type == EventType::kAccountBound) {
+    account_links_.apply_binding(event, reference_data_);
+  } else {
+    reference_data_.apply_event(event);
+  }
   const auto [entry, is_new] =
       reference_indexes_.try_emplace(get_reference_key(event), reference_events_.size());
   if (is_new) {
@@ -100,6 +104,7 @@ void ExchangeState::apply_reference_event(const StreamEvent& event) {
 
 void ExchangeState::clear_reference_events() {
   reference_data_ = ReferenceData{genesis_};
+  account_links_ = AccountLinks{genesis_};
   reference_events_.clear();
   reference_indexes_.clear();
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "sequencer/account_links.h"
 #include "sequencer/last_prices.h"
 #include "sequencer/ledger_store.h"
 #include "stream/event_ring.h"
@@ -72,6 +73,7 @@ class ExchangeState {
     return price != Price{} ? price : earlier_prices_.get_price(instrument_id);
   }
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
+  [[nodiscard]] const AccountLinks& get_account_links() const { return account_links_; }
   [[nodiscard]] const RiskSettings& get_risk_settings() const {
     return reference_data_.get_risk_settings();
   }
@@ -112,6 +114,7 @@ class ExchangeState {
   LastPrices last_prices_;
   LastPrices earlier_prices_;
   ReferenceData reference_data_;
+  AccountLinks account_links_{genesis_};
   /// The newest event of each key. With the genesis, they are the checkpoint of `reference_data_`.
   SnapshotVector<StreamEvent> reference_events_;
   std::map<ReferenceKey, std::size_t> reference_indexes_;

@@ -1,9 +1,6 @@
 #include "sequencer/risk_validation.h"
 
 #include <algorithm>
-#include <set>
-#include <span>
-#include <utility>
 
 #include "sequencer/retained_credits.h"
 
@@ -262,33 +259,7 @@ RequestStatus complete_firm_assignment(StreamEvent& event, const AccountLedger& 
 }
 
 std::vector<AccountId> list_linked_accounts(AccountId account_id, const ExchangeState& state) {
-  // Only a login of several accounts links any. Each is emptied when it is first reached.
-  std::vector<std::span<const AccountId>> logins;
-  std::vector<std::pair<AccountId, std::size_t>> bindings;  // With an index in `logins`.
-  for (const auto& [username, login] : state.get_reference_data().get_logins()) {
-    if (login.account_ids.size() > 1) {
-      for (const AccountId id : login.account_ids) {
-        bindings.emplace_back(id, logins.size());
-      }
-      logins.emplace_back(login.account_ids);
-    }
-  }
-  std::ranges::sort(bindings);
-  std::set<AccountId> linked_ids{account_id};
-  for (std::vector<AccountId> pending_ids{account_id}; !pending_ids.empty();) {
-    const auto account_bindings = std::ranges::equal_range(
-        bindings, pending_ids.back(), {}, &std::pair<AccountId, std::size_t>::first);
-    pending_ids.pop_back();
-    for (const auto& [bound_id, login_index] : account_bindings) {
-      for (const AccountId id : std::exchange(logins[login_index], {})) {
-        if (linked_ids.insert(id).second) {
-          pending_ids.push_back(id);
-        }
-      }
-    }
-  }
-  linked_ids.erase(account_id);
-  return {linked_ids.begin(), linked_ids.end()};
+  return state.get_account_links().list_linked_accounts(account_id, state.get_reference_data());
 }
 
 }  // namespace kestrel
