@@ -30,6 +30,7 @@ class EventRing {
   /// Returns the event `sequence` and those that follow it in memory, or an empty span. Takes
   /// constant time if the sequences are consecutive, and logarithmic time otherwise.
   [[nodiscard]] EventSpan find_events(Sequence sequence) const;
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
 
  private:
   void advance_oldest_index(std::size_t count) {

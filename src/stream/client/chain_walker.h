@@ -46,6 +46,7 @@ class ChainWalker {
   /// Handles a kHistoryReply.
   void on_reply(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now);
+  [[nodiscard]] const EventRing& get_retention() const { return retention_; }
   [[nodiscard]] bool is_idle() const { return walks_.empty(); }
   [[nodiscard]] bool has_deferred_work() const { return !ready_walk_ids_.empty(); }
 

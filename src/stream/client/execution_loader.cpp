@@ -123,7 +123,8 @@ ExecutionLoader::ExecutionLoader(const Genesis& genesis, const PartitionState& p
       day_{day},
       walker_{walker},
       fetcher_{fetcher},
-      listener_{listener} {}
+      listener_{listener},
+      free_buffer_count_{walker.get_retention().get_capacity()} {}
 
 void ExecutionLoader::replay_day(std::uint64_t tag, AccountId account_id, Sequence chain_head,
                                  std::uint32_t day_number,
@@ -159,6 +160,9 @@ void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Seq
                            std::ranges::any_of(positions, &ExecutionPosition::execution_count)));
   replay.is_incomplete |= has_voided_executions(genesis_, account_id, cursor);
   replay.needs_walk = generation >= get_cursor_generation() && !replay.engines.empty();
+  if (replay.needs_walk) {
+    reserve_buffer(replay);
+  }
   if (generation < get_cursor_generation()) {
     const Sequence last = genesis_.previous_last_sequences[generation];
     add_earlier_ranges(replay, get_generation_range(get_generation(last)).after);
@@ -209,6 +213,18 @@ ExecutionLoader::Replay& ExecutionLoader::add_replay(ReplayId replay_id, Sequenc
                                 .walk_sequence = partition_.applied_sequence};
 }
 
+void ExecutionLoader::reserve_buffer(Replay& replay) {
+  std::uint64_t count = 0;
+  for (const EngineSelection& engine : std::views::values(replay.engines)) {
+    count += engine.count;
+  }
+  if (count > kMaxPageSize && count <= free_buffer_count_) {
+    free_buffer_count_ -= count;
+    replay.max_report_count = count;
+    replay.buffer_reservation = {nullptr, [this, count](void*) { free_buffer_count_ += count; }};
+  }
+}
+
 /// Adds a range, which can be empty, for each kept generation from that of `after`.
 void ExecutionLoader::add_earlier_ranges(Replay& replay, Sequence after) const {
   for (const Sequence last : genesis_.previous_last_sequences) {
@@ -226,6 +242,9 @@ void ExecutionLoader::add_earlier_ranges(Replay& replay, Sequence after) const {
 
 void ExecutionLoader::advance_replay(ReplayId replay_id) {
   Replay& replay = replays_.at(replay_id);
+  if (replay.has_walked_all) {
+    return deliver_walked_page(replay_id, replay);
+  }
   if (!replay.fetched_pages.empty()) {
     const AccountPage page = std::move(replay.fetched_pages.front());
     replay.fetched_pages.pop_front();
@@ -423,7 +442,7 @@ bool ExecutionLoader::add_walked_report(Replay& replay, const StreamEvent& event
   if (!replay.has_inexact_counts || !replay.is_before_day) {
     engine.after = event.sequence - 1;
     ++engine.walked_count;
-    if (replay.reports.size() <= kMaxPageSize) {
+    if (replay.reports.size() <= replay.max_report_count) {
       replay.reports.push_back(event);
     }
   }
@@ -464,10 +483,9 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
   } else {
     replay.is_incomplete |= !std::ranges::all_of(
         engines, [&](const auto& engine) { return has_all_reports(replay, engine); });
-    if (replay.reports.size() <= kMaxPageSize) {
-      const std::vector<StreamEvent> reports{replay.reports.rbegin(), replay.reports.rend()};
-      deliver_page(replay_id, reports, ReplayStatus::kComplete);
-      return;
+    if (replay.reports.size() <= replay.max_report_count) {
+      replay.has_walked_all = true;
+      return deliver_walked_page(replay_id, replay);
     }
     std::erase_if(replay.engines, [](const auto& entry) { return entry.second.walked_count == 0; });
     replay.after = walked_after;
@@ -479,6 +497,14 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
               should_read_from_start ? engine.skip_count : UINT64_MAX, engine.after};
   }
   ready_ids_.insert(replay_id);
+}
+
+void ExecutionLoader::deliver_walked_page(ReplayId replay_id, Replay& replay) {
+  const std::size_t count = std::min(replay.reports.size(), kMaxPageSize);
+  const std::vector<StreamEvent> page{replay.reports.rbegin(), replay.reports.rbegin() + count};
+  replay.reports.resize(replay.reports.size() - count);
+  deliver_page(replay_id, page,
+               replay.reports.empty() ? ReplayStatus::kComplete : ReplayStatus::kMore);
 }
 
 /// A large answer saves round trips, but delivering it in one step would delay other sessions.

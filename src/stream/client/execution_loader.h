@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -37,7 +38,8 @@ struct ExecutionPosition {
 /// journal lacks some reports, it still delivers those that it can identify.
 ///
 /// The start of a day is a sequence, from which the journal's account index reads forward. A cursor
-/// is a count, so the account's chain is first walked back that far; one page needs no second pass.
+/// is a count, so the account's chain is first walked back that far. What fits a page, or a buffer
+/// that all replays share, needs no second pass, which reads the journal and so waits for its disk.
 /// In an earlier generation, the genesis has the totals for that walk. Without them, the count is
 /// skipped from the generation's start.
 class ExecutionLoader {
@@ -99,12 +101,15 @@ class ExecutionLoader {
     /// What remains of `earlier_ranges` to search for the account's last kFilledReset.
     std::deque<SequenceRange> reset_search_ranges;
     bool is_from_cursor = false;
-    bool has_used_totals = false;           // For that first range.
-    SequenceRange skipped_range;            // No replica has it, and no later event was read yet.
-    Sequence after{};                       // This generation is replayed through this.
-    Sequence lost_end{};                    // Of the last skipped range with events of the account.
-    Sequence walk_sequence{};               // The applied sequence at the walk's start.
-    std::vector<StreamEvent> reports;       // Of the walk, newest first, up to a page.
+    bool has_used_totals = false;      // For that first range.
+    SequenceRange skipped_range;       // No replica has it, and no later event was read yet.
+    Sequence after{};                  // This generation is replayed through this.
+    Sequence lost_end{};               // Of the last skipped range with events of the account.
+    Sequence walk_sequence{};          // The applied sequence at the walk's start.
+    std::vector<StreamEvent> reports;  // Of the walk, newest first.
+    std::size_t max_report_count = kMaxPageSize;  // With one more, `reports` is incomplete.
+    std::shared_ptr<void> buffer_reservation;     // Set if that exceeds a page.
+    bool has_walked_all = false;                  // Only `reports` remain to be delivered.
     std::deque<AccountPage> fetched_pages;  // The undelivered parts of the last query's answer.
     EpochHistory epochs;
     EpochHistory walked_epochs;            // Of a walk that ended at a missing event,
@@ -114,6 +119,7 @@ class ExecutionLoader {
   };
 
   Replay& add_replay(ReplayId replay_id, Sequence chain_head);
+  void reserve_buffer(Replay& replay);
   void add_earlier_ranges(Replay& replay, Sequence after) const;
   void advance_replay(ReplayId replay_id);
   void search_last_reset(ReplayId replay_id, Replay& replay);
@@ -127,6 +133,7 @@ class ExecutionLoader {
   static void check_chain(Replay& replay, Sequence previous_sequence);
   void remove_finished_engines(AccountId account_id, Replay& replay, bool is_at_end) const;
   void on_walk_completion(ReplayId replay_id, bool is_complete);
+  void deliver_walked_page(ReplayId replay_id, Replay& replay);
   void on_query_answer(ReplayId replay_id, const AccountPage& answer);
   void on_page(ReplayId replay_id, const AccountPage& page);
   void on_refusal(ReplayId replay_id, Sequence refused_end);
@@ -139,6 +146,7 @@ class ExecutionLoader {
   ChainWalker& walker_;
   AccountFetcher& fetcher_;
   StreamListener& listener_;
+  std::uint64_t free_buffer_count_;  // In reports.
   std::map<ReplayId, Replay> replays_;
   std::set<ReplayId> ready_ids_;
   std::set<ReplayId> waiting_ids_;  // For the stream.

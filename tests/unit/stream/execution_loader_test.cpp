@@ -25,6 +25,13 @@ class ExecutionLoaderTest : public StreamFixture {
     gateways_[0]->subscriber.replay_missed_executions(kTag, kAccount, get_chain_head(), positions,
                                                       cursor);
   }
+  /// Starts a replay that waits for ever, so that every other one that exceeds a page reads the
+  /// journal.
+  void reserve_whole_buffer() {
+    const ExecutionPosition position{make_match_number(2, 1), config_.stream.retention_event_count};
+    gateways_[0]->subscriber.replay_missed_executions(kTag + 1, kOtherAccount, Sequence{},
+                                                      {&position, 1}, {});
+  }
   void start_day_replay(std::uint32_t day_number, const std::vector<ExecutionPosition>& positions) {
     gateways_[0]->subscriber.replay_day_executions(kTag, kAccount, get_chain_head(), day_number,
                                                    positions);
@@ -144,6 +151,33 @@ TEST_F(ExecutionLoaderTest, LongReplayAfterACursorArrivesInPagesOnDemandDespiteL
   gateways_[0]->subscriber.continue_execution_replay(kTag, kAccount);
   ASSERT_TRUE(run_until([&] { return gateways_[0]->executions.contains(kTag); }, 5s));
   EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, MissedPagesThatFitTheSharedBufferNeedNoAccountQuery) {
+  config_.stream.retention_event_count = 2'000;
+  start_gateway(0);
+  ASSERT_TRUE(run_until_current());
+  commit_matches(1, 100);
+  commit_grant(kAccount, 1);
+  const std::vector expected_reports = commit_matches(101, 800);
+  log_in(kAccount);
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    drop_packets(MessageKind::kAccountRequest, make_sequencer_node(index));
+  }
+  const std::vector<ExecutionPosition> positions{{make_match_number(0, 800), 800},
+                                                 {make_match_number(1, 800), 800}};
+  for (int count = 0; count < 2; ++count) {  // Both together would exceed the buffer.
+    start_load(positions, {100, 100});
+    ASSERT_TRUE(run_until_loaded());
+    EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), expected_reports);
+  }
+  for (const StreamEvent& report : expected_reports) {
+    ASSERT_EQ(gateways_[0]->report_epochs.at(report.sequence),
+              compute_ledger(kAccount, report.sequence).epoch);
+  }
+  reserve_whole_buffer();
+  start_load(positions, {100, 100});
+  EXPECT_FALSE(run_until_loaded());
 }
 
 TEST_F(ExecutionLoaderTest, EachReportHasTheEpochAtItsSequence) {
@@ -473,6 +507,7 @@ TEST_F(TrimmedExecutionTest, ReportsThatOnlyMemoryHasDoNotHideTheRetainedOnes) {
   trim_journals();
   const std::vector expected_reports = commit_matches(2, 600);
   log_in(kAccount);
+  reserve_whole_buffer();
   start_load({{make_match_number(0, 600), 600, 599}, {make_match_number(1, 600), 599, 599}});
   ASSERT_TRUE(run_until_loaded());
   EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
