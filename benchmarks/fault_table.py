@@ -27,6 +27,8 @@ FIGURES: dict[str, Callable[[Report], Any]] = {
     "elections": lambda report: report["view_change_count"],
     "worst_p99_ms": lambda report: max(
         second["round_trip_us"]["p99"] for second in report["seconds"]) / 1000,
+    # If it is near a missed limit, the generator was late, and the run says little about the nodes.
+    "send_p99_ms": lambda report: report["send_delay_us"]["p99"] / 1000,
     "outage_ms": lambda report: report["faults"][0]["recovery_ms"],
     "healthy_s": lambda report: (report["faults"][0]["end_second"] - OBSERVATION_SECONDS
                                  - report["faults"][0]["start_second"]),
@@ -68,6 +70,10 @@ ROWS = {
     "gateway-crash-sessions": Row(
         "--rate 3e5 --duration 5 --fault gateway-crash --sessions per-account", GATEWAY,
         ("fleet",)),
+    # As many sessions move, to half as many gateways, and the generator keeps up.
+    "gateway-crash-half-sessions": Row(
+        "--rate 1.5e5 --duration 5 --fault gateway-crash --sessions per-account "
+        "--account-count 20000 --gateways 12", GATEWAY, ("fleet",)),
     "huge-books": Row("--duration 8 --warmup 3 --workload huge-books", {"bystander_max_ms": 10}),
 }
 
@@ -90,7 +96,8 @@ def run_row(command: list[str], row: Row, metric_names: list[str]) -> tuple[bool
     if not result.stdout:
         return False, f"no report: {result.stderr[-200:]!r}"
     report = json.loads(result.stdout)
-    values = {name: FIGURES[name](report) for name in [*row.limits, "elections", "worst_p99_ms"]}
+    names = [*row.limits, "elections", "worst_p99_ms", "send_p99_ms"]
+    values = {name: FIGURES[name](report) for name in names}
     words = [f"{name}={round(value, 1)}" for name, value in values.items()]
     words += [f"{reason}={count}" for reason, count in report["rejected_by_reason"].items()
               if reason in ("unavailable", "stream_gap", "overloaded")]

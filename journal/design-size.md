@@ -13,7 +13,7 @@ The nodes slept, with a `leader_timeout` of 400 ms, so a step of over 50 ms stan
 
 | Command | Node and cause | A tenth, ms | Design size, ms |
 |---|---|---|---|
-| `account set-firm` | Sequencer: reads every login, up to four times | 29 | 272 |
+| `account set-firm` | Sequencer: [reads every login](bugs/set_firm_reads_every_login.md), up to four times | 29 | 272 |
 | A checkpoint after an import of 390,000 rows | Sequencer: [copies every reference event](bugs/checkpoint_copies_reference_events_at_once.md), and for a quarter of the time the import's own state | | 99 |
 | That import | Admin: hashes and queues the batch | | 62 |
 | | Sequencer: a part of the import | 56 | Under 99 |
@@ -22,6 +22,7 @@ The nodes slept, with a `leader_timeout` of 400 ms, so a step of over 50 ms stan
 | `day start` | Gateway: visits its sessions. Engine: writes the feed's directory | 9 | 22, 16 |
 | A first position limit, with 1M open orders | Gateway: counts them | Under 8 | 13 |
 
+The first two are fixed. `benchmarks/design_size.py` repeats 24 of the commands, with round trips and the nodes' own counts of stalls.
 A restarted replica loads its checkpoint in one step of 1.4 to 1.8 s, before it has a role.
 
 ## Commands that take long without a long step

@@ -58,6 +58,22 @@ One run of each, without the status script, and with 0.0 to 0.1% steal. Misses a
 
 `partition` in `fleet` had two elections, and `disk-stall` none. The misses of `sequencer-crash`, `gateway-crash` in `pinned` (109 ms before, with nine gateways instead of eight) and `disk-stall` were not diagnosed.
 
+## The misses of 87cf6ed9
+
+These runs had the GCC build, beside other work with a load average of 60 to 125, so their tails are upper bounds. "Half" is 16 CPUs, with a smaller cluster and the same load for each node.
+
+| Row | Runs | Cause | Change |
+|---|---|---|---|
+| `gateway-crash` | Twenty crashes in `pinned`: 15 of 22 to 128 ms, and 232, 255, 271, 280 and 375. The process's exit took 5 to 13 ms | A busy account's missed executions were [read from the journal](bugs/failover_of_busy_account_reads_journal.md) | They come from memory |
+| With 40,000 sessions | Half, with 8,000 sessions for each load thread: 238 to 461 ms in six crashes. With 4,000, and as many moved: 122 to 160 ms in four | The generator. Its threads spend 83% in system calls, and the send delay's p99 exceeds 200 ms in seconds without a fault | The row `gateway-crash-half-sessions` |
+| `disk-stall` | `pinned`: worst p99 129 ms, all of it send delay; then 30 ms, with no fault on a load thread in that second. Half: 0.7 and 1.1 ms | The drain takes the checker's CPUs. Its backlog then grew by 4,000 page faults a second on each load thread | Memory for 10 s of lag is reserved |
+| `huge-books` | `pinned`: 544 ms, all of it send delay; then 15 ms. Seconds without an event reached 4 to 6 ms | The same. The rest is the pages' queue at the large accounts' gateways: a profile shows no long step | The same |
+| `engine-slow` | `fleet`, and half: no refusal | A gateway refuses after 200 ms of backlog, and the leader needed 0.5 s to notice its starvation | It [needs 0.2 to 0.3 s](starved-replicas.md#thresholds) |
+| `sequencer-crash` | Half of `fleet`: the elections took 2, 6, 9, 21 and 27 ms, and the first four outages 25 to 43. In the fifth recovery the generator fell 2.9 s behind | The view's sync on the shared disk. The new leader also shares its CPU with standbys, which makes each later second's longest round trip 25 to 35 ms instead of 6, and the outage is that maximum | None. [Moving it](replica-placement.md) lost |
+
+Two guesses were wrong. No 250 ms timer was involved in the gateway's failover. And reading a failing-over session at each tick of the generator, ahead of the others, loaded it further: 466 to 645 ms
+instead of 284 to 461, in alternating runs. That is 16dd329a, reverted in f6e550c8.
+
 ## Causes
 
 - **`partition`, 231 ms.** The bench drops the leader's input first, and its output only once every other node has the rule. A leader that receives
