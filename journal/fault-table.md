@@ -66,7 +66,7 @@ These runs had the GCC build, beside other work with a load average of 60 to 125
 |---|---|---|---|
 | `gateway-crash` | Twenty crashes in `pinned`: 15 of 22 to 128 ms, and 232, 255, 271, 280 and 375. The process's exit took 5 to 13 ms | A busy account's missed executions were [read from the journal](bugs/failover_of_busy_account_reads_journal.md) | They come from memory |
 | With 40,000 sessions | Half, with 8,000 sessions for each load thread: 238 to 461 ms in six crashes. With 4,000, and as many moved: 122 to 160 ms in four | The generator. Its threads spend 83% in system calls, and the send delay's p99 exceeds 200 ms in seconds without a fault | The row `gateway-crash-half-sessions` |
-| `disk-stall` | `pinned`: worst p99 129 ms, all of it send delay; then 30 ms, with no fault on a load thread in that second. Half: 0.7 and 1.1 ms | The drain takes the checker's CPUs. Its backlog then grew by 4,000 page faults a second on each load thread | Memory for 10 s of lag is reserved |
+| `disk-stall` | `pinned`: worst p99 129 ms, all of it send delay; then 30 ms, in a second of the stall in which the load threads took at most 10 page faults, which was not explained. Half, during the fault: 0.7 and 1.7 ms | The drain takes the checker's CPUs. Its backlog then grew by 4,000 page faults a second on each load thread | Memory for 10 s of lag is reserved |
 | `huge-books` | `pinned`: 544 ms, all of it send delay; then 15 ms. Seconds without an event reached 4 to 6 ms | The same. The rest is the pages' queue at the large accounts' gateways: a profile shows no long step | The same |
 | `engine-slow` | `fleet`, and half: no refusal | A gateway refuses after 200 ms of backlog, and the leader needed 0.5 s to notice its starvation | It [needs 0.2 to 0.3 s](starved-replicas.md#thresholds) |
 | `sequencer-crash` | Half of `fleet`: the elections took 2, 6, 9, 21 and 27 ms, and the first four outages 25 to 43. In the fifth recovery the generator fell 2.9 s behind | The view's sync on the shared disk. The new leader also shares its CPU with standbys, which makes each later second's longest round trip 25 to 35 ms instead of 6, and the outage is that maximum | None. [Moving it](replica-placement.md) lost |

@@ -22,7 +22,7 @@ A sleeping replica's waits would count, so it asks for a poll each millisecond, 
 - **35%, as the median of nine periods of 100 ms.** `cpu-contention` takes 10% in slices of up to 20 ms, and must cause no election. Detection takes 0.5 s.
   In `fleet`, whose leaders share their CPUs, that fault did raise one to 35% and caused a handover, with a longest round trip of 790 ms. So below 50%, the share must last 2 s.
 - **Or 65% in each of the last two periods.** A gateway refuses orders after 200 ms of backlog, which a leader with a quarter of its CPU can reach within those 0.5 s. A backup then also reports its last two periods,
-  so that a host-wide stall still causes no handover. The group must also have been busy for all nine periods. Without that, two of six sweeps of the risk desk's commands on two shared CPUs had an election,
+  so that a host-wide stall still causes no handover. The group must also have been busy for all nine periods. Without that, two of five sweeps of the risk desk's commands on two shared CPUs had an election,
   and the one whose log was read was such a handover.
 - **One backup with at most half of that.** The first version required both, so that the group would not exchange a slow leader for a slow responder. On separate machines, a sequencer
   with 55% steal then led for 24 s beside backups with 1% and 45%. Now the good replica leads, and also responds once both others have been starved for a second. Without that
