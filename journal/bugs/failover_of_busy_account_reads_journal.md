@@ -1,6 +1,6 @@
 # failover_of_busy_account_reads_journal: a gateway's crash cost 250 to 375 ms if it had one of the busiest accounts
 
-Status: fixed
+Status: fixed, but the peak was not measured again.
 
 Found by: the project's records had one outage of 312 ms among seven; a model reproduced it in 5 of 20 crashes at 3M orders/s.
 
@@ -11,7 +11,9 @@ journal. For that, a replica first decodes and indexes its whole open file, on a
 other replicas, which did the same.
 
 Fix: The walk keeps all missed reports if they fit a buffer of `retention_event_count` that a gateway's replays share, and delivers them in pages.
+In five crashes at 1.6M orders/s with one seed, the journal's read threads then took 141 ms of CPU time instead of 865. That size never had the long outages, so it cannot show their end.
+One crash before the fix did cost 2 s and 2,174 refusals there, at a load average of 161; it was not traced.
 
 Test: `ExecutionLoaderTest.MissedPagesThatFitTheSharedBufferNeedNoAccountQuery`.
 
-Cost: Up to 15 MB in a gateway during logins. A walk that starts before the account's last match has reached the stream can still go back to an event that only the journal has.
+Cost: Up to 15 MB in a gateway during logins. Some walks still read single events from the journal, about ten reads for each crash, probably because they start before the account's last match has reached the stream.
