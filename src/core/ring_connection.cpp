@@ -117,7 +117,7 @@ void RingConnection::publish() {
   if (outbound_.has_staged_records()) {
     outbound_.publish();
   }
-  if (outbound_.take_wakeup_request()) [[unlikely]] {
+  if (can_peer_sleep_.value_or(true) && outbound_.take_wakeup_request()) [[unlikely]] {
     ::send(socket_, "", 1, MSG_NOSIGNAL);  // If it fails, a wakeup is queued or the end is closed.
   }
 }
@@ -135,7 +135,10 @@ std::optional<Bytes> RingConnection::read(MutableBytes buffer, std::size_t max_c
     }
     std::memcpy(buffer.data() + size, record->payload.data(), record->payload.size());
     size += record->payload.size();
-    inbound_.pop();
+    inbound_.pop(kReleasedLineCount);
+  }
+  if (!can_peer_sleep_.has_value() && size > 0) [[unlikely]] {
+    can_peer_sleep_ = outbound_.can_consumer_sleep();
   }
   return buffer.first(size);
 }

@@ -60,6 +60,12 @@ class RingConnection {
  private:
   RingConnection(int socket, std::shared_ptr<void> mapping, bool is_gateway, bool can_sleep);
 
+  // A gateway has many connections, and each access to a ring's control page can miss the TLB. So
+  // a typical read or write makes none.
+  static constexpr std::uint64_t kReleasedLineCount = 64;
+
+  /// The other end declares it before its first record.
+  std::optional<bool> can_peer_sleep_;
   RingConsumer inbound_;
   RingProducer outbound_;
   int socket_;  // The caller owns it.

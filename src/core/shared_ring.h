@@ -125,10 +125,13 @@ class RingProducer : public SharedRing {
     return has_space_through(find_start(count_lines(size)) + count_lines(size));
   }
 
+  [[nodiscard]] bool can_consumer_sleep() const {
+    return control_->can_consumer_sleep.load(std::memory_order_relaxed);
+  }
   /// After `push` or `publish`: returns true once for each sleep of the consumer, which the caller
   /// then ends.
   [[nodiscard]] bool take_wakeup_request() {
-    if (!control_->can_consumer_sleep.load(std::memory_order_relaxed)) {
+    if (!can_consumer_sleep()) {
       return false;
     }
     // With the fence in request_wakeup: the consumer sees the record, or this sees the request.
@@ -287,9 +290,12 @@ class RingConsumer : public SharedRing {
     return Record{header.tag, {get_line(start) + sizeof(RecordHeader), header.size}};
   }
 
-  void pop() {
-    position_ = next_position_;
-    control_->read_position.store(position_, std::memory_order_release);
+  /// The producer regains space in aligned blocks of `block_line_count`, a power of two. After a
+  /// restart, a consumer sees the records of the last block again.
+  void pop(std::uint64_t block_line_count = 1) {
+    if ((std::exchange(position_, next_position_) ^ next_position_) >= block_line_count) {
+      control_->read_position.store(position_, std::memory_order_release);
+    }
   }
 
   void discard_all();
