@@ -20,7 +20,7 @@ StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& l
       receiver_{context,
                 [this](EventSpan events, Sequence last) { dispatch_events(events, last); }},
       barrier_client_{context, receiver_},
-      partition_{get_base_sequence(context.genesis), get_base_sequence(context.genesis)},
+      partition_{get_base_sequence(context.genesis), context.genesis.accounts},
       reference_data_{context.genesis},
       trading_day_{context.genesis},
       retention_{context.config.stream.retention_event_count},
@@ -134,7 +134,7 @@ void StreamSubscriber::deliver_events(EventSpan events) {
     if (is_reference_event(event)) [[unlikely]] {
       apply_reference_event(event);
     } else {
-      partition_.chain_heads[event.account_id] = event.sequence;
+      partition_.set_chain_head(event.account_id, event.sequence);
     }
   }
   partition_.applied_sequence = events.back().sequence;
@@ -177,7 +177,7 @@ void StreamSubscriber::complete_join(const ReferenceSnapshot& snapshot) {
   }
   if (snapshot.sequence > old_sequence) {
     receiver_.get_fetcher().skip_through(snapshot.sequence);
-    partition_ = {snapshot.sequence, snapshot.sequence};
+    partition_ = {snapshot.sequence, genesis_.accounts};
     if (was_ready) {
       spdlog::warn("skipped the stream from sequence {} to {}", old_sequence, snapshot.sequence);
       report_reset(skipped_events);
