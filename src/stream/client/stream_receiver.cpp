@@ -21,7 +21,8 @@ constexpr Duration kPushTimeout = 100ms;
 /// A backup can apply an event before the leader, but not by this long.
 constexpr Duration kAheadTimeout = 500ms;
 /// A step applies one more event for each such time since the last, so any poll rate keeps up.
-constexpr Duration kTimePerStepEvent = 50ns;
+/// It exceeds the cost of an event, or each step would lengthen the next.
+constexpr Duration kTimePerStepEvent = 200ns;
 constexpr std::size_t kMaxStepBacklog = 4096;
 
 /// A late report only overstates exposure, but any other event must bind the next order.
@@ -179,7 +180,7 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
   if (error_ || (is_probing_ && !is_gateway_)) [[unlikely]] {
     return;
   }
-  add_live_events(*range);
+  add_live_events(*range, now);
 }
 
 void StreamReceiver::on_sign_of_life(NodeId leader, MonotonicTime now) {
@@ -293,7 +294,7 @@ void StreamReceiver::on_unconfirmed_position(const StatusReply& reply, bool is_i
   spdlog::error("{}", error_->message);
 }
 
-void StreamReceiver::add_live_events(SequenceRange range) {
+void StreamReceiver::add_live_events(SequenceRange range, MonotonicTime now) {
   if (events_.size() <= 1 && range.last == get_received_sequence() && !fetcher_.has_gap()) {
     return;  // A heartbeat.
   }
@@ -305,6 +306,7 @@ void StreamReceiver::add_live_events(SequenceRange range) {
     } else {
       step_events_.swap(events_);
       step_range_.after = range.after;
+      step_time_ = now;
     }
     step_range_.last = range.last;
     return;

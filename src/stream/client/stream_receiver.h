@@ -21,7 +21,7 @@ class StreamReceiver {
  public:
   /// A gateway's orders wait for the end of a poll, so it applies a large packet of reports in
   /// steps of this many events.
-  static constexpr std::size_t kStepEventCount = 64;
+  static constexpr std::size_t kStepEventCount = 32;
 
   /// Starts at the generation's first event; RangeFetcher::skip_through starts later.
   StreamReceiver(const NodeContext& context, RangeFetcher::EventHandler handler);
@@ -73,7 +73,7 @@ class StreamReceiver {
   void on_status_reply(const Datagram& datagram, MonotonicTime now);
   void on_unconfirmed_position(const StatusReply& reply, bool is_interrupted);
   void confirm_end(MonotonicTime now);
-  void add_live_events(SequenceRange range);
+  void add_live_events(SequenceRange range, MonotonicTime now);
   void apply_step(std::size_t max_count);
   void send_status_request(NodeId replica, MonotonicTime now);
   /// An account service needs no confirmation, because a stale snapshot is still exact.

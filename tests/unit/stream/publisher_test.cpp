@@ -190,12 +190,14 @@ TEST_P(PublisherTest, GatewayAppliesALargeBurstInStepsWithoutAGap) {
   ByteBuffer packet;
   append_value(packet, RangeHeader{.range = {after, get_last_sequence()}});
   append_bytes(packet, std::as_bytes(EventSpan{events_}.last(500)));
+  now_ += 1ms;  // The time before the packet does not lengthen a step.
   subscriber.on_datagram({make_sequencer_node(0), MessageKind::kStream, packet}, now_);
-  subscriber.on_poll(now_);
+  ASSERT_TRUE(subscriber.has_deferred_work());
   while (subscriber.has_deferred_work()) {
     const Sequence sequence = subscriber.get_applied_sequence();
     EXPECT_TRUE(is_current());
     subscriber.on_poll(now_);
+    now_ += StreamReceiver::kStepEventCount * 150ns;  // Nor does the duration of the previous one.
     ASSERT_LE(subscriber.get_applied_sequence() - sequence, StreamReceiver::kStepEventCount);
   }
   EXPECT_EQ(subscriber.get_applied_sequence(), get_last_sequence());
