@@ -170,12 +170,24 @@ class OrderStore {
     prefetch_line(&orders_[index].order_reference);
   }
 
-  /// Prefetches what erase_order changes besides the order itself.
+  /// Prefetches the level of a new order at `key`, and the two nodes that link_order appends it to.
+  void prefetch_insertion(AccountIndex account_index, PriceLevels::Key key) const {
+    levels_.prefetch_insertion(key);
+    prefetch_line(&nodes_[account_orders_[account_index].list.get_last()]);
+  }
+
+  /// Prefetches what erase_order changes besides the order itself, and the level's next order.
   void prefetch_removal(const OrderNode& node) const {
     prefetch_account(node.account_index);
     ids_.prefetch_bucket(node.account_index, node.order_id);
-    levels_.prefetch_level(node.level_index);
     prefetch_order(node.level_links.next);
+    prefetch_adjacent_nodes(node);
+  }
+
+  /// Prefetches the level of `node`, and the nodes that it links to.
+  void prefetch_adjacent_nodes(const OrderNode& node) const {
+    levels_.prefetch_level(node.level_index);
+    prefetch_line(&nodes_[node.level_links.next]);
     prefetch_line(&nodes_[node.level_links.previous]);
     prefetch_line(&nodes_[node.account_links.previous]);
     prefetch_line(&nodes_[node.account_links.next]);

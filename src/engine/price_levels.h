@@ -104,12 +104,12 @@ class PriceLevels {
     return get_book_index(instrument_id, true) < books_.size();
   }
 
-  /// Prefetches what find_best_order on the opposite side and insert_order will read.
+  /// Prefetches what find_best_order on the opposite side and insert_order will touch.
   void prefetch_insertion(Key key) const {
     prefetch_line(&pages_[books_[key.book_index ^ 1].best_page]);
     const Page& page = pages_[books_[key.book_index].cached_pages[get_cache_index(key)]];
     prefetch_line(&page);
-    prefetch_line(&page.levels[key.rank % kPageLength]);
+    prefetch_line(&nodes_[page.levels[key.rank % kPageLength].get_last()]);
   }
 
   void prefetch_level(LevelIndex level_index) const {

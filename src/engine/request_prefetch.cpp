@@ -44,6 +44,11 @@ struct OrderKey {
   OrderId order_id;
 };
 
+struct DayOrder {
+  const std::byte* message;
+  AccountIndex account_index;
+};
+
 class BatchPrefetcher {
  public:
   BatchPrefetcher(const EngineAccountTable& accounts, const OrderStore& orders)
@@ -70,7 +75,7 @@ class BatchPrefetcher {
     const bool is_enter = type == MessageType::kEnterRequest;
     const bool is_replace = type == MessageType::kReplaceRequest;
     const bool is_day = is_enter && load_unaligned<EnterRequest>(message).policy.can_rest();
-    day_orders_.append_if(is_enter & is_day, message);
+    day_orders_.append_if(is_enter & is_day, {message, account_index});
     takers_.append_if(is_enter & !is_day, message);
     const auto target_id =
         load_unaligned<OrderId>(message + kOrderIdOffset + is_replace * sizeof(OrderId));
@@ -95,33 +100,31 @@ class BatchPrefetcher {
       orders_.prefetch_order(index);
       removed_orders.append_if(true, index);
     }
-    for (const std::byte* const message : day_orders_.get_values()) {
+    for (const auto [message, account_index] : day_orders_.get_values()) {
       const auto request = load_unaligned<EnterRequest>(message);
       if (levels_.has_instrument(request.instrument_id)) [[likely]] {
-        levels_.prefetch_insertion(levels_.make_key(
-            request.instrument_id, is_buy(unpack_side(request.side)), request.price));
+        const bool is_bid = is_buy(unpack_side(request.side));
+        orders_.prefetch_insertion(account_index,
+                                   levels_.make_key(request.instrument_id, is_bid, request.price));
       }
     }
-    for (const OrderIndex index : removed_orders.get_values()) {
-      prefetch_removal(orders_.get_node(index));
+    // add_request has prefetched the account and the bucket of each target.
+    for (const OrderIndex index : removed_orders.get_values().subspan(maker_count)) {
+      orders_.prefetch_adjacent_nodes(orders_.get_node(index));
     }
-    // A taker often executes against the second order too.
     for (const OrderIndex index : removed_orders.get_values().first(maker_count)) {
-      prefetch_removal(orders_.get_node(orders_.get_node(index).level_links.next));
+      const OrderNode& node = orders_.get_node(index);
+      accounts_.prefetch_account(node.account_index);
+      orders_.prefetch_removal(node);
     }
   }
 
  private:
-  void prefetch_removal(const OrderNode& node) const {
-    accounts_.prefetch_account(node.account_index);
-    orders_.prefetch_removal(node);
-  }
-
   const EngineAccountTable& accounts_;
   const OrderStore& orders_;
   const OrderIdIndex& ids_;
   const PriceLevels& levels_;
-  BatchList<const std::byte*> day_orders_;
+  BatchList<DayOrder> day_orders_;
   BatchList<const std::byte*> takers_;  // IOC orders.
   BatchList<OrderKey> targets_;         // Of cancels and replaces.
 };
