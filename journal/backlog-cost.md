@@ -113,3 +113,5 @@ The minimal path was not run on this host. Runs of 25 s with 7 background CPUs h
 - With six engines, a burst's slow orders wait 19 of their 30 µs at the gateways, and 7 at the responder. A gateway needs 450 to 500 ns a request in a backlog, and
   its path was not redesigned. A ninth gateway would leave the background threads 3 CPUs, and they use 2.9.
 - The responder's apply has no hot spot: with Clang, no instruction has 2% of the samples. About 1,800 instructions a request remain, of which the book and the responses are 700.
+
+[An engine's long steps](engine-steps.md) continues from here.
