@@ -6,6 +6,7 @@
 #include "core/metrics.h"
 #include "gateway/day/market_day.h"
 #include "gateway/orders/engine_link.h"
+#include "gateway/orders/order_table.h"
 #include "gateway/scheduling/gap_tracker.h"
 #include "stream/reference_data.h"
 
@@ -29,7 +30,7 @@ struct AccountMetrics {
       "From reading a new order to receiving its engine's accept, holds included");
 };
 
-/// The read-only inputs of every account, and its outboxes.
+/// The read-only inputs of every account, its outboxes, and the memory of its orders.
 struct AccountContext {
   const GatewayConfig& config;
   const ReferenceData& reference_data;
@@ -38,6 +39,7 @@ struct AccountContext {
   std::span<EngineLink> engines;  // Indexed by EngineId.
   AccountMetrics metrics;
   MarketDay day;
+  mutable OrderPool order_pool{};
 
   [[nodiscard]] EngineLink& get_engine(EngineId engine_id) const {
     return engines[to_underlying(engine_id)];

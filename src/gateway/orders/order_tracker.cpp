@@ -35,8 +35,7 @@ bool is_reduction(MessageType type) {
 inline void OrderTracker::send_request(EngineId engine_id, auto request, PendingRequest pending) {
   request.account_id = account_id_;
   request.epoch = pending.epoch = epoch_;
-  pending_count_ += pending.is_broadcast ? 0 : 1;
-  ++engine_counts_[to_underlying(engine_id)].pending_count;
+  ++get_engine_counts(engine_id).pending_count;
   client_.sink->pending_counts.add_request(engine_id);
   unbounded_count_ += pending.may_cancel_orders ? 1 : 0;
   bound_.on_request_sent(pending.position, pending.max_release);
@@ -59,7 +58,7 @@ inline void OrderTracker::send_order(const Order& order, const auto& request,
 
 inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage max_release,
                                                       SelfTradePrevention mode) {
-  engine_counts_[to_underlying(order.engine_id)].taker_count += order.may_take_liquidity ? 1 : 0;
+  get_engine_counts(order.engine_id).taker_count += order.may_take_liquidity ? 1 : 0;
   return {
       .max_release = max_release,
       .position = get_oldest_position(),
@@ -72,7 +71,7 @@ inline void OrderTracker::insert_order(const Order& order) {
   orders_.insert(order);
   if (has_side_masks_) [[unlikely]] {
     count_order(order);
-  } else if (orders_.size() >= OrderTable::kMaxPrimarySize) [[unlikely]] {
+  } else if (orders_.is_large()) [[unlikely]] {
     build_side_masks();  // Its first mass cancel would scan a larger book.
   }
 }
@@ -81,7 +80,7 @@ inline void OrderTracker::erase_order(const Order& order) {
   previous_day_count_ -= order.is_of_previous_day ? 1 : 0;
   if (order.has_unsent_reduction) [[unlikely]] {
     --unbounded_count_;
-    --reduction_counts_[to_underlying(order.engine_id)].unsent_count;
+    --rare_state_->reduction_counts[to_underlying(order.engine_id)].unsent_count;
   }
   if (has_side_masks_) [[unlikely]] {
     uncount_order(order);
@@ -186,14 +185,14 @@ void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
 void OrderTracker::postpone_reduction(Order& order) {
   if (!std::exchange(order.has_unsent_reduction, true)) {
     ++unbounded_count_;
-    ++reduction_counts_[to_underlying(order.engine_id)].unsent_count;
+    ++rare_state_->reduction_counts[to_underlying(order.engine_id)].unsent_count;
   }
 }
 
 void OrderTracker::send_merged_reduction(Order& order) {
   order.has_unsent_reduction = false;
   --unbounded_count_;
-  --reduction_counts_[to_underlying(order.engine_id)].unsent_count;
+  --rare_state_->reduction_counts[to_underlying(order.engine_id)].unsent_count;
   if (!are_reductions_stopped_ && !order.is_of_previous_day && order.open_quantity > 0) {
     const bool is_modify = order.cancel_quantity > 0 && order.get_final_side() != order.side;
     // The client may have sent its first part before any of the held requests.
@@ -226,6 +225,7 @@ void OrderTracker::send_unrestated_reduction(EngineId engine_id, const ClientReq
   const auto send_message = [&](auto message) {
     message.order_id = request.order_id;
     message.quantity = request.quantity;
+    ++broadcast_count_;
     // The order's price is unknown, so the release has no bound.
     send_request(
         engine_id, message,
@@ -248,15 +248,15 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
   bool requires_scan = is_ahead_of_client();
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     requires_scan |= engines[index] && (context_.engines[index].is_overloaded() ||
-                                        reduction_counts_[index].unsent_count > 0);
+                                        rare_state_->reduction_counts[index].unsent_count > 0);
   }
   if (requires_scan) {
     cancel_known_orders(request.order_id, filter, get_oldest_position(), engines);
     return confirm_mass_cancel(request);
   }
-  const auto [begin, end] = select_instruments(filter, side_masks_.size());
+  const auto [begin, end] = select_instruments(filter, rare_state_->side_masks.size());
   for (std::size_t index = begin; index < end; ++index) {
-    side_masks_[index] &= ~get_side_mask(filter.side);
+    rare_state_->side_masks[index] &= ~get_side_mask(filter.side);
   }
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     if (const auto engine_id = static_cast<EngineId>(index); engines[index]) {
@@ -265,7 +265,7 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
                         .order_id = request.order_id,
                         .side = filter.side},
                        {.position = get_oldest_position(),
-                        .mass_cancel_number = mass_cancels_.add_request(request.order_id, engine_id,
+                        .mass_cancel_number = rare_state_->mass_cancels.add_request(request.order_id, engine_id,
                                                                         get_oldest_position()),
                         .may_cancel_orders = true});
     }
@@ -281,7 +281,7 @@ void OrderTracker::cancel_known_orders(OrderId order_id, OrderFilter filter,
   }
   std::vector<Usage> max_releases(context_.engines.size());
   std::vector<Order*> unsent_orders;
-  std::ranges::fill(side_masks_, 0);
+  std::ranges::fill(rare_state_->side_masks, 0);
   orders_.visit_entries([&](Order& order) {
     if (engines[to_underlying(order.engine_id)] && !order.is_of_previous_day &&
         filter.may_select(order)) {
@@ -311,7 +311,7 @@ void OrderTracker::cancel_known_orders(OrderId order_id, OrderFilter filter,
           engine_id, {.instrument_id = filter.instrument_id, .side = filter.side},
           {.max_release = max_releases[index],
            .position = position,
-           .mass_cancel_number = mass_cancels_.add_request(order_id, engine_id, position)});
+           .mass_cancel_number = rare_state_->mass_cancels.add_request(order_id, engine_id, position)});
     }
   }
 }
@@ -332,7 +332,7 @@ void OrderTracker::cancel_all_orders() {
 
 void OrderTracker::send_mass_cancel(EngineId engine_id, const MassCancelRequest& request,
                                     const PendingRequest& pending) {
-  ++reduction_counts_[to_underlying(engine_id)].mass_cancel_count;
+  ++rare_state_->reduction_counts[to_underlying(engine_id)].mass_cancel_count;
   send_request(engine_id, request, pending);
 }
 
@@ -355,10 +355,10 @@ EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::u
     build_side_masks();
   }
   EngineSet engines;
-  const auto [begin, end] = select_instruments({instrument_id}, side_masks_.size());
+  const auto [begin, end] = select_instruments({instrument_id}, rare_state_->side_masks.size());
   for (std::size_t index = begin; index < end; ++index) {
-    if ((side_masks_[index] & side_mask) != 0) {
-      engines |= instrument_orders_[index].engines;
+    if ((rare_state_->side_masks[index] & side_mask) != 0) {
+      engines |= rare_state_->instrument_orders[index].engines;
     }
   }
   return engines;
@@ -366,18 +366,18 @@ EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::u
 
 void OrderTracker::build_side_masks() {
   has_side_masks_ = true;
-  side_masks_.clear();
-  instrument_orders_.clear();
+  rare_state_->side_masks.clear();
+  rare_state_->instrument_orders.clear();
   orders_.visit_entries([this](const Order& order) { count_order(order); });
 }
 
 void OrderTracker::count_order(const Order& order) {
   const std::size_t index = to_underlying(order.instrument_id);
-  if (index >= instrument_orders_.size()) {
-    instrument_orders_.resize(index + 1);
-    side_masks_.resize(index + 1);
+  if (index >= rare_state_->instrument_orders.size()) {
+    rare_state_->instrument_orders.resize(index + 1);
+    rare_state_->side_masks.resize(index + 1);
   }
-  InstrumentOrders& instrument = instrument_orders_[index];
+  InstrumentOrders& instrument = rare_state_->instrument_orders[index];
   if (instrument.side_counts[0] == 0 && instrument.side_counts[1] == 0) {
     instrument.engines.reset();
   }
@@ -388,14 +388,14 @@ void OrderTracker::count_order(const Order& order) {
 
 void OrderTracker::uncount_order(const Order& order) {
   const std::size_t index = to_underlying(order.instrument_id);
-  if (--instrument_orders_[index].side_counts[is_buy(order.side)] == 0) {
-    side_masks_[index] &= is_buy(order.side) ? kSellMask : ~kSellMask;
+  if (--rare_state_->instrument_orders[index].side_counts[is_buy(order.side)] == 0) {
+    rare_state_->side_masks[index] &= is_buy(order.side) ? kSellMask : ~kSellMask;
   }
 }
 
 void OrderTracker::index_order(const Order& order) {
   if (has_side_masks_ && order.get_uncanceled_quantity() > 0) {
-    side_masks_[to_underlying(order.instrument_id)] |= get_side_mask(order.get_final_side());
+    rare_state_->side_masks[to_underlying(order.instrument_id)] |= get_side_mask(order.get_final_side());
   }
 }
 
@@ -404,38 +404,39 @@ inline void OrderTracker::send_or_withhold_report(ClientReport& report) {
       report.code != to_underlying(RejectReason::kStaleEpoch)) [[likely]] {
     return client_.send_report(report);
   }
-  if (withheld_rejects_.empty()) {
-    withheld_reject_deadline_ = context_.now.monotonic + context_.config.hold_timeout;
+  if (rare_state_->withheld_rejects.empty()) {
+    rare_state_->withheld_reject_deadline = context_.now.monotonic + context_.config.hold_timeout;
   }
-  withheld_rejects_.push_back(report);
+  rare_state_->withheld_rejects.push_back(report);
   if (has_previous_day_orders()) {
     send_withheld_rejects(RejectReason::kMarketClosed);  // It must precede the start of day.
   }
 }
 
 void OrderTracker::send_withheld_rejects(RejectReason reason) {
-  for (ClientReport& report : std::exchange(withheld_rejects_, {})) {
+  for (ClientReport& report : std::exchange(rare_state_->withheld_rejects, {})) {
     report.code = to_underlying(reason);
     client_.send_report(report);
   }
 }
 
 void OrderTracker::expire_withheld_rejects() {
-  if (has_withheld_rejects() && context_.now.monotonic >= withheld_reject_deadline_) {
+  if (has_withheld_rejects() && context_.now.monotonic >= rare_state_->withheld_reject_deadline) {
     send_withheld_rejects(RejectReason::kUnavailable);
   }
 }
 
 void OrderTracker::defer_reject(const ClientReport& report) {
-  if (deferred_rejects_.size() < kMaxDeferredRejectCount) {
-    deferred_rejects_.push_back({report, highest_replacement_id_, pending_replace_count_});
+  if (rare_state_->deferred_rejects.size() < kMaxDeferredRejectCount) {
+    rare_state_->deferred_rejects.push_back({report, highest_replacement_id_, pending_replace_count_});
+    has_deferred_rejects_ = true;
   } else {
     client_.send_report({.type = ReportType::kAborted});
   }
 }
 
 void OrderTracker::resolve_deferred_rejects(OrderId replacement_id, bool is_ignored) {
-  for (DeferredReject& reject : std::exchange(deferred_rejects_, {})) {
+  for (DeferredReject& reject : std::exchange(rare_state_->deferred_rejects, {})) {
     const bool is_earlier = replacement_id <= reject.max_replacement_id;
     if (is_earlier && !is_ignored && replacement_id >= reject.report.order_id) {
       continue;
@@ -445,19 +446,20 @@ void OrderTracker::resolve_deferred_rejects(OrderId replacement_id, bool is_igno
       reject.report.time = context_.now.wall;
       client_.send_report(reject.report);
     } else {
-      deferred_rejects_.push_back(reject);
+      rare_state_->deferred_rejects.push_back(reject);
     }
   }
+  has_deferred_rejects_ = !rare_state_->deferred_rejects.empty();
 }
 
 void OrderTracker::on_mass_cancel_answered(const EngineResponse& response) {
-  --reduction_counts_[to_underlying(response.engine_id)].mass_cancel_count;
+  --rare_state_->reduction_counts[to_underlying(response.engine_id)].mass_cancel_count;
   if (response.request->mass_cancel_number == 0) {
     return;
   }
   const bool is_rejected = response.message.outcome == Outcome::kRejected;
   has_side_masks_ &= !is_rejected;  // They omit the orders that it would have canceled.
-  const auto answer = mass_cancels_.remove_request(
+  const auto answer = rare_state_->mass_cancels.remove_request(
       response.engine_id, response.request->mass_cancel_number, is_rejected);
   if (!answer) {
     return;
@@ -477,14 +479,14 @@ void OrderTracker::on_mass_cancel_answered(const EngineResponse& response) {
 
 // What a Mass Cancel releases must not fund a held request that it has overtaken.
 void OrderTracker::on_mass_cancel_release(const EngineResponse& response, Usage released) {
-  if (const auto position = mass_cancels_.find_oldest_position(response.engine_id)) {
+  if (const auto position = rare_state_->mass_cancels.find_oldest_position(response.engine_id)) {
     bound_.on_request_answered(*position, {}, released, response.message.is_buy);
   }
 }
 
 void OrderTracker::confirm_mass_cancel(const ClientRequest& request) {
   // The start of day must follow the answer, because it frees the id.
-  if (mass_cancels_.defer_answer({request, is_ahead_of_client()})) {
+  if (rare_state_->mass_cancels.defer_answer({request, is_ahead_of_client()})) {
     previous_day_count_ += is_ahead_of_client() ? 1 : 0;
   } else {
     send_mass_cancel_report(request);
@@ -547,14 +549,16 @@ inline void OrderTracker::on_request_answered(const EngineResponse& response, Us
     --barrier_count_;
     return;
   }
-  pending_count_ -= request.is_broadcast ? 0 : 1;
-  --engine_counts_[to_underlying(response.engine_id)].pending_count;
+  if (request.is_broadcast) [[unlikely]] {
+    --broadcast_count_;
+  }
+  --get_engine_counts(response.engine_id).pending_count;
   client_.sink->pending_counts.remove_request(response.engine_id);
   unbounded_count_ -= request.may_cancel_orders ? 1 : 0;
   bound_.on_request_answered(request.position, request.max_release, released,
                              response.message.is_buy);
   if (request.taker_order_id != OrderId{}) {
-    --engine_counts_[to_underlying(response.engine_id)].taker_count;
+    --get_engine_counts(response.engine_id).taker_count;
     // The last response may be for another order, which self-trade prevention has canceled.
     if (Order* const taker = orders_.find(request.taker_order_id)) {
       taker->may_take_liquidity = false;
@@ -574,7 +578,7 @@ inline bool OrderTracker::on_replace_answered(Order& order, const OrderResponse&
   if (--pending_replace_count_ == 0) {
     highest_replacement_id_ = {};
   }
-  if (!deferred_rejects_.empty()) [[unlikely]] {
+  if (has_deferred_rejects_) [[unlikely]] {
     resolve_deferred_rejects(order.id, response.outcome == Outcome::kIgnored);
   }
   return response.outcome != Outcome::kIgnored && !order.is_of_previous_day;
@@ -699,7 +703,7 @@ void OrderTracker::mark_previous_day_orders(EngineSet engines) {
       ++previous_day_count_;
     }
   });
-  previous_day_count_ += mass_cancels_.mark_previous_day();
+  previous_day_count_ += rare_state_->mass_cancels.mark_previous_day();
 }
 
 std::optional<Usage> OrderTracker::get_releasable() const {
@@ -709,21 +713,32 @@ std::optional<Usage> OrderTracker::get_releasable() const {
 bool OrderTracker::may_change_order(const Order& order) const {
   const std::size_t index = to_underlying(order.engine_id);
   return order.is_pending_replacement || order.pending_replace_count > 0 ||
-         engine_counts_[index].taker_count > 0 || reduction_counts_[index].mass_cancel_count > 0;
+         get_engine_counts(order.engine_id).taker_count > 0 || rare_state_->reduction_counts[index].mass_cancel_count > 0;
 }
 
 bool OrderTracker::expects_answers() const {
-  for (std::size_t index = 0; index < engine_counts_.size(); ++index) {
-    if (engine_counts_[index].pending_count > 0 && !context_.engines[index].is_stalled()) {
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (has_pending_requests(static_cast<EngineId>(index)) && !context_.engines[index].is_stalled()) {
       return true;
     }
   }
   return false;
 }
 
-bool OrderTracker::has_pending_takers() const {
-  return std::ranges::any_of(engine_counts_,
-                             [](EngineCounts counts) { return counts.taker_count > 0; });
+bool OrderTracker::has_pending_takers() const { return sum_engine_counts().taker_count > 0; }
+
+bool OrderTracker::has_pending_requests() const {
+  return sum_engine_counts().pending_count > broadcast_count_;
+}
+
+OrderTracker::EngineCounts OrderTracker::sum_engine_counts() const {
+  EngineCounts sums;
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    const EngineCounts& counts = get_engine_counts(static_cast<EngineId>(index));
+    sums.pending_count += counts.pending_count;
+    sums.taker_count += counts.taker_count;
+  }
+  return sums;
 }
 
 }  // namespace kestrel::gateway

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -57,11 +57,11 @@ struct EngineResponse {
 class OrderTracker {
  public:
   OrderTracker(const AccountContext& context, AccountId account_id, ClientAddress client)
-      : context_{context},
+      : client_{client},
         account_id_{account_id},
-        client_{client},
-        engine_counts_(context.engines.size()),
-        reduction_counts_(context.engines.size()) {}
+        context_{context},
+        orders_{context.order_pool},
+        rare_state_{std::make_unique<RareState>(context.engines.size())} {}
 
   /// `epoch` may send orders to `engines`.
   void set_epoch(Epoch epoch, EngineSet engines) {
@@ -112,7 +112,7 @@ class OrderTracker {
   void send_withheld_rejects(RejectReason reason);
   /// Sends them with kUnavailable once the oldest has waited for `hold_timeout`.
   void expire_withheld_rejects();
-  [[nodiscard]] bool has_withheld_rejects() const { return !withheld_rejects_.empty(); }
+  [[nodiscard]] bool has_withheld_rejects() const { return !rare_state_->withheld_rejects.empty(); }
 
   /// Takes the reject of an id that is not above get_highest_replacement_id. It is sent once the
   /// unanswered Replaces have left that id free; otherwise its request was a resend.
@@ -147,7 +147,9 @@ class OrderTracker {
       }
     });
   }
-  void prefetch_order(OrderId order_id) const { orders_.prefetch(order_id); }
+  // See OrderTable.
+  void prefetch_index(OrderId order_id) const { orders_.prefetch_index(order_id); }
+  void prefetch_order(OrderId order_id) const { orders_.prefetch_order(order_id); }
 
   /// Returns the most that can still be released for the oldest undecided request, or std::nullopt
   /// if there is no bound.
@@ -164,7 +166,7 @@ class OrderTracker {
   [[nodiscard]] bool expects_answers() const;
   /// No Enter or Replace may overtake them.
   [[nodiscard]] bool has_unsent_reductions(EngineId engine_id) const {
-    return unbounded_count_ > 0 && reduction_counts_[to_underlying(engine_id)].unsent_count > 0;
+    return unbounded_count_ > 0 && rare_state_->reduction_counts[to_underlying(engine_id)].unsent_count > 0;
   }
   /// Returns a bound of the ids of today's unanswered Replaces. An engine may yet leave them free.
   [[nodiscard]] OrderId get_highest_replacement_id() const { return highest_replacement_id_; }
@@ -184,9 +186,9 @@ class OrderTracker {
   [[nodiscard]] std::uint32_t get_chain_count() const {
     return orders_.size() - pending_replace_count_;
   }
-  [[nodiscard]] bool has_pending_requests() const { return pending_count_ > 0; }
+  [[nodiscard]] bool has_pending_requests() const;
   [[nodiscard]] bool has_pending_requests(EngineId engine_id) const {
-    return engine_counts_[to_underlying(engine_id)].pending_count > 0;
+    return get_engine_counts(engine_id).pending_count > 0;
   }
   [[nodiscard]] bool has_previous_day_orders() const { return previous_day_count_ > 0; }
 
@@ -202,7 +204,6 @@ class OrderTracker {
     std::uint32_t taker_count = 0;  // Unanswered orders that may execute on arrival.
   };
 
-  /// No ordinary request touches these, so they are outside the prefetched cache lines.
   struct ReductionCounts {
     std::uint32_t unsent_count = 0;       // Orders with an unsent reduction.
     std::uint32_t mass_cancel_count = 0;  // Unanswered.
@@ -213,6 +214,38 @@ class OrderTracker {
     /// Those that have had an order since there was none. The reference data can lag behind a move.
     EngineSet engines;
   };
+
+  static constexpr std::size_t kInlineEngineCount = 8;
+
+  /// No ordinary request touches these, so they take no space among the accounts.
+  struct RareState {
+    explicit RareState(std::size_t engine_count)
+        : later_engine_counts(engine_count - std::min(engine_count, kInlineEngineCount)),
+          reduction_counts(engine_count) {}
+
+    std::vector<EngineCounts> later_engine_counts;  // They continue `engine_counts_`.
+    std::vector<ReductionCounts> reduction_counts;  // Indexed by EngineId.
+    /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
+    /// has sent a mass cancel or has had a large book maintains it.
+    std::vector<std::uint8_t> side_masks;
+    std::vector<InstrumentOrders> instrument_orders;  // By InstrumentId; maintained with them.
+    MassCancelTable mass_cancels;
+    std::vector<ClientReport> withheld_rejects;
+    MonotonicTime withheld_reject_deadline;
+    std::vector<DeferredReject> deferred_rejects;
+  };
+
+  [[nodiscard]] const EngineCounts& get_engine_counts(EngineId engine_id) const {
+    const std::size_t index = to_underlying(engine_id);
+    return index < kInlineEngineCount
+               ? engine_counts_[index]
+               : rare_state_->later_engine_counts[index - kInlineEngineCount];
+  }
+  [[nodiscard]] EngineCounts& get_engine_counts(EngineId engine_id) {
+    return const_cast<EngineCounts&>(std::as_const(*this).get_engine_counts(engine_id));
+  }
+  /// Returns the sums over the engines.
+  [[nodiscard]] EngineCounts sum_engine_counts() const;
 
   void send_request(EngineId engine_id, auto request, PendingRequest pending);
   /// Sends an Enter or Replace, as the `Extended` message if `order` needs that.
@@ -252,32 +285,25 @@ class OrderTracker {
                                             std::uint64_t reference, WallTime time) const;
 
   // An order touches the members through `engine_counts_`. See Account::prefetch_order_fields.
-  const AccountContext& context_;
-  AccountId account_id_;
-  std::uint32_t pending_count_ = 0;
-  Epoch epoch_{};
-  ClientAddress client_;
-  OrderTable orders_;
-  std::uint32_t previous_day_count_ = 0;
+  ReleaseBound bound_;
+  [[no_unique_address]] ClientAddress client_;  // The next members use its padding.
   bool has_side_masks_ = false;
-  bool are_reductions_stopped_ = false;
+  bool are_reductions_stopped_ : 1 = false;
+  bool has_deferred_rejects_ : 1 = false;
   bool is_ahead_of_stream_ = false;
+  AccountId account_id_;
+  const AccountContext& context_;
+  Epoch epoch_{};
+  std::uint32_t previous_day_count_ = 0;
   /// Unanswered requests that may cancel other orders, and unsent reductions.
   std::uint32_t unbounded_count_ = 0;
   std::uint32_t pending_replace_count_ = 0;
   OrderId highest_replacement_id_{};
+  OrderTable orders_;
+  std::array<EngineCounts, kInlineEngineCount> engine_counts_;  // Indexed by EngineId.
+  std::unique_ptr<RareState> rare_state_;
+  std::uint32_t broadcast_count_ = 0;  // Of the pending requests.
   std::uint32_t barrier_count_ = 0;
-  ReleaseBound bound_;
-  boost::container::small_vector<EngineCounts, 8> engine_counts_;        // Indexed by EngineId.
-  boost::container::small_vector<ReductionCounts, 8> reduction_counts_;  // Likewise.
-  /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
-  /// has sent a mass cancel or has had a large book maintains it.
-  std::vector<std::uint8_t> side_masks_;
-  std::vector<InstrumentOrders> instrument_orders_;  // By InstrumentId; maintained with them.
-  MassCancelTable mass_cancels_;
-  std::vector<ClientReport> withheld_rejects_;
-  MonotonicTime withheld_reject_deadline_;
-  std::vector<DeferredReject> deferred_rejects_;
   std::uint32_t day_number_ = context_.day.get_number();
   EngineSet allowed_engines_ = context_.get_all_engines();
 };

@@ -9,7 +9,8 @@ namespace kestrel::gateway {
 namespace {
 
 TEST(OrderTableTest, MatchesASetOnBothSidesOfThePrimarySize) {
-  OrderTable table;
+  OrderPool pool;
+  OrderTable table{pool};
   std::set<OrderId> expected_ids;
   std::mt19937 random{1};
   for (int step = 0; step < 40'000; ++step) {
