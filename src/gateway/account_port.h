@@ -71,6 +71,8 @@ class AccountPort {
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;
+  /// Returns the highest id that a submitted request has tried to use since the previous call.
+  [[nodiscard]] virtual OrderId take_max_received_id(Account& account) = 0;
   /// Precedes the request that it names.
   virtual void submit_label(const OrderLabel& label) = 0;
   /// Makes every id through `order_id` a resend for the rest of the day.

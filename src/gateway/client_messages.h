@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "core/time.h"
@@ -123,6 +125,33 @@ struct PendingCounts {
   }
 };
 
+/// Holds one Account.
+struct alignas(64) AccountMemory {
+  std::array<std::byte, 640> bytes;
+};
+
+/// The memory of a session's first accounts, by UserRefIdx. A request thus finds its account
+/// without a cache miss, and the accounts need few TLB entries.
+class AccountArray {
+ public:
+  AccountArray() = default;
+  explicit AccountArray(std::size_t count) : memory_{new AccountMemory[count]}, count_{count} {}
+
+  /// Returns null if `index` is beyond the array.
+  [[nodiscard]] void* find_memory(std::size_t index) const {
+    return index < count_ ? &memory_[index] : nullptr;
+  }
+  /// Returns that memory, or else new memory. It may outlive this object.
+  [[nodiscard]] std::shared_ptr<AccountMemory> acquire_memory(std::size_t index) const {
+    return index < count_ ? std::shared_ptr<AccountMemory>{memory_, &memory_[index]}
+                          : std::make_shared<AccountMemory>();
+  }
+
+ private:
+  std::shared_ptr<AccountMemory[]> memory_;
+  std::size_t count_ = 0;
+};
+
 class ReportSink {
  public:
   virtual ~ReportSink() = default;
@@ -130,11 +159,14 @@ class ReportSink {
   /// Queues `report`. It never calls back into an account.
   virtual void on_report(const ClientReport& report) = 0;
   [[nodiscard]] const SessionDay& get_day() const { return day_; }
-
-  PendingCounts pending_counts;  // Its accounts maintain them.
+  [[nodiscard]] const AccountArray& get_account_array() const { return account_array_; }
 
  protected:
   SessionDay day_;  // In the base, so that an order reads it without a virtual call.
+  AccountArray account_array_;
+
+ public:
+  PendingCounts pending_counts;  // Its accounts maintain them.
 };
 
 /// Where an account's reports go.

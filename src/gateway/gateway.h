@@ -70,6 +70,10 @@ class Gateway final : public Node,
   }
   void close_account(Account& account) override;
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
+  OrderId take_max_received_id(Account& account) override {
+    accounts_.flush_requests();
+    return account.take_max_received_id();
+  }
   void submit_label(const OrderLabel& label) override;
   void mark_order_id_used(Account& account, OrderId order_id) override {
     account.mark_order_id_used(order_id);

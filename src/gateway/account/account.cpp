@@ -53,13 +53,31 @@ Account::Account(const AccountContext& context, HoldTotals& hold_totals, Account
                  ClientAddress client)
     : ownership_{context},
       orders_{context, account_id, client},
-      scheduler_{ownership_, ids_, orders_, hold_totals} {}
+      scheduler_{std::make_unique<RequestScheduler>(ownership_, ids_, orders_, hold_totals)} {}
+
+Account::Pointer Account::create_account(const AccountContext& context, HoldTotals& hold_totals,
+                                         AccountId account_id, ClientAddress client) {
+  static_assert(sizeof(Account) <= sizeof(AccountMemory));
+  auto memory = client.sink == nullptr
+                    ? std::make_shared<AccountMemory>()
+                    : client.sink->get_account_array().acquire_memory(client.account_index);
+  Pointer account{new (memory.get()) Account{context, hold_totals, account_id, client}};
+  account->memory_ = std::move(memory);
+  return account;
+}
+
+void Account::Deleter::operator()(Account* account) const {
+  const std::shared_ptr<AccountMemory> memory = std::move(account->memory_);
+  std::destroy_at(account);
+}
 
 void Account::submit_request(const ClientRequest& request) {
+  max_received_id_ = std::max(max_received_id_,
+                              request.type < RequestType::kCancel ? request.order_id : OrderId{});
   if (has_held_requests_ ||
       decide_request(request, get_context().now.monotonic) != HoldReason::kNone) [[unlikely]] {
-    const bool is_full = scheduler_.hold_request(request);
-    has_held_requests_ = scheduler_.has_held_requests();
+    const bool is_full = scheduler_->hold_request(request);
+    has_held_requests_ = scheduler_->has_held_requests();
     if (is_full) {
       retry_requests();
     }
@@ -69,18 +87,18 @@ void Account::submit_request(const ClientRequest& request) {
 void Account::retry_requests() {
   orders_.expire_withheld_rejects();
   if (!ownership_.is_active() && ownership_.update_overdue_engines()) [[unlikely]] {
-    scheduler_.reindex_held_requests();
+    scheduler_->reindex_held_requests();
   }
   if (has_held_requests_) {
-    scheduler_.retry_requests([this](const ClientRequest& request, MonotonicTime arrival_time) {
+    scheduler_->retry_requests([this](const ClientRequest& request, MonotonicTime arrival_time) {
       return decide_request(request, arrival_time);
     });
-    has_held_requests_ = scheduler_.has_held_requests();
+    has_held_requests_ = scheduler_->has_held_requests();
   }
 }
 
 void Account::abandon_held_orders() {
-  scheduler_.abandon_held_orders();
+  scheduler_->abandon_held_orders();
   retry_requests();
 }
 
@@ -89,7 +107,7 @@ inline HoldReason Account::decide_request(const ClientRequest& request,
   if (request.type >= RequestType::kCancel) {
     if (!apply_reduction(ownership_, orders_, request, orders_.get_oldest_position()) &&
         !ownership_.is_active() && !ownership_.are_all_restated()) [[unlikely]] {
-      scheduler_.get_reductions().defer_reduction(request);
+      scheduler_->get_reductions().defer_reduction(request);
     }
     return HoldReason::kNone;
   }
@@ -105,8 +123,8 @@ inline HoldReason Account::decide_request(const ClientRequest& request,
     return reject_request(request, request.invalid_reason);
   }
   if (request.type == RequestType::kMassCancel) [[unlikely]] {
-    return scheduler_.get_reductions().decide_mass_cancel(request) ? HoldReason::kNone
-                                                                   : HoldReason::kLogin;
+    return scheduler_->get_reductions().decide_mass_cancel(request) ? HoldReason::kNone
+                                                                    : HoldReason::kLogin;
   }
   if (orders_.is_ahead_of_stream() && !ownership_.is_moved()) [[unlikely]] {
     return reject_request(request, RejectReason::kStaleControl);  // It is of the previous day.
@@ -510,8 +528,8 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
   risk_.get_rate_limiter().take_over_bucket(
       reply.refill_milliseconds * 1ms, reply.refill_rate.to_double(),
       ownership_.add_first_reply(engine_id, reply, commit_time));
-  scheduler_.get_reductions().apply_deferred_reductions(engine_id);
-  scheduler_.reindex_held_requests();
+  scheduler_->get_reductions().apply_deferred_reductions(engine_id);
+  scheduler_->reindex_held_requests();
 }
 
 // An engine that has yet to answer an earlier fence of this object may still send orders and
@@ -620,7 +638,7 @@ void Account::set_positions(std::unique_ptr<DayPositions> positions) {
 
 void Account::start_day(std::uint32_t day_number) {
   if (day_number > orders_.get_day_number()) {
-    scheduler_.reject_held_requests(RejectReason::kMarketClosed);  // None crosses a day roll.
+    scheduler_->reject_held_requests(RejectReason::kMarketClosed);  // None crosses a day roll.
     has_held_requests_ = false;
     orders_.send_withheld_rejects(RejectReason::kMarketClosed);
     ids_.start_day();
@@ -655,7 +673,7 @@ void Account::deactivate(AccountState state) {
   set_positions(nullptr);
   if (state == AccountState::kMoved) {
     orders_.stop_reductions();
-    scheduler_.get_reductions().discard_deferred_reductions(ownership_.get_move_reject_reason());
+    scheduler_->get_reductions().discard_deferred_reductions(ownership_.get_move_reject_reason());
     orders_.send_withheld_rejects(ownership_.get_move_reject_reason());
   } else if (state == AccountState::kKilled) {
     orders_.send_withheld_rejects(RejectReason::kAccountKilled);

@@ -19,7 +19,7 @@ AccountTable::AccountTable(const AccountContext& context,
 }
 
 Account& AccountTable::add_account(AccountId account_id, ClientAddress client) {
-  auto account = std::make_unique<Account>(context_, hold_totals_, account_id, client);
+  auto account = Account::create_account(context_, hold_totals_, account_id, client);
   return *noncurrent_.emplace(account_id, std::move(account))->second;
 }
 
@@ -50,7 +50,7 @@ void AccountTable::erase_account(Account& account) {
   extract_account(account);
 }
 
-std::unique_ptr<Account> AccountTable::extract_account(const Account& account) {
+Account::Pointer AccountTable::extract_account(const Account& account) {
   const auto [first, last] = noncurrent_.equal_range(account.get_id());
   const auto entry =
       std::find_if(first, last, [&](const auto& other) { return other.second.get() == &account; });
@@ -73,12 +73,31 @@ Account* AccountTable::find_by_epoch(AccountId account_id, Epoch epoch) const {
   return find_account(account_id, [&](const Account& account) { return account.has_held(epoch); });
 }
 
-void AccountTable::submit_requests() {
+// A prefetch that misses the TLB stalls the CPU, so the page walks overlap only in a short loop.
+void AccountTable::prefetch_requests() const {
   for (const auto& [account, request] : requests_) {
-    account->get_orders().prefetch_order(request.order_id);
+    prefetch_line(account);
+  }
+  for (const auto& [account, request] : requests_) {
+    account->prefetch_order_fields();
+  }
+  for (const auto& [account, request] : requests_) {
+    account->get_orders().prefetch_index(request.order_id);
     if (request.type == RequestType::kReplace) {
-      account->get_orders().prefetch_order(request.original_order_id);
+      account->get_orders().prefetch_index(request.original_order_id);
     }
+  }
+  for (const auto& [account, request] : requests_) {
+    if (request.type != RequestType::kEnter) {
+      account->get_orders().prefetch_order(
+          request.type == RequestType::kReplace ? request.original_order_id : request.order_id);
+    }
+  }
+}
+
+void AccountTable::submit_requests() {
+  if (requests_.size() > 1) {
+    prefetch_requests();
   }
   for (const auto& [account, request] : requests_) {
     account->submit_request(request);
@@ -115,23 +134,36 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
     response.entry_time = engine.get_entry_time();
     response.commit_time = commit_time;
     response.request = engine.take_pending_request(response.message);
-    if (const Account* const account = find_current(response.message.account_id)) [[likely]] {
-      account->prefetch_order_fields();
-    }
     if (response_count_ == responses_.size()) [[unlikely]] {
       apply_responses();
     }
   }
 }
 
-void AccountTable::apply_responses() {
-  const std::span responses{responses_.data(), response_count_};
-  for (const EngineResponse& response : responses) {
+void AccountTable::prefetch_responses() const {
+  boost::container::static_vector<std::pair<const Account*, OrderId>, kPrefetchBatchSize> orders;
+  for (const EngineResponse& response : std::span{responses_.data(), response_count_}) {
     if (const Account* const account = find_current(response.message.account_id)) [[likely]] {
-      account->get_orders().prefetch_order(response.message.order_id);
+      orders.emplace_back(account, response.message.order_id);
     }
   }
-  for (const EngineResponse& response : responses) {
+  for (const auto& [account, order_id] : orders) {
+    account->prefetch_order_fields();
+  }
+  if (orders.size() == 1) {
+    return;
+  }
+  for (const auto& [account, order_id] : orders) {
+    account->get_orders().prefetch_index(order_id);
+  }
+  for (const auto& [account, order_id] : orders) {
+    account->get_orders().prefetch_order(order_id);
+  }
+}
+
+void AccountTable::apply_responses() {
+  prefetch_responses();
+  for (const EngineResponse& response : std::span{responses_.data(), response_count_}) {
     apply_response(response);
   }
   response_count_ = 0;

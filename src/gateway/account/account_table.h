@@ -32,7 +32,9 @@ class AccountTable {
   void erase_account(Account& account);
 
   void add_request(Account& account, const ClientRequest& request) {
-    account.prefetch_order_fields();
+    if (requests_.empty()) {
+      account.prefetch_order_fields();
+    }
     requests_.push_back({&account, request});
     if (requests_.size() == kPrefetchBatchSize) [[unlikely]] {
       flush_requests();
@@ -64,7 +66,7 @@ class AccountTable {
   [[nodiscard]] Account* find_by_epoch(AccountId account_id, Epoch epoch) const;
 
   /// Returns the current accounts by AccountIndex, with null for the others.
-  [[nodiscard]] std::span<const std::unique_ptr<Account>> get_slots() const { return current_; }
+  [[nodiscard]] std::span<const Account::Pointer> get_slots() const { return current_; }
   [[nodiscard]] std::size_t get_current_count() const { return current_count_; }
   /// `visitor` may retire its account, but must not add or erase any.
   void visit_current(auto&& visitor) const {
@@ -100,8 +102,10 @@ class AccountTable {
   };
 
   /// `account` is not current.
-  std::unique_ptr<Account> extract_account(const Account& account);
+  Account::Pointer extract_account(const Account& account);
   void submit_requests();
+  void prefetch_requests() const;
+  void prefetch_responses() const;
   void apply_responses();
   void apply_response(const EngineResponse& response);
   void on_rare_message(EngineId engine_id, Bytes message, WallTime commit_time);
@@ -113,10 +117,10 @@ class AccountTable {
   WorkList<Account, ChangedTag> changed_;
   WorkList<Account, HoldingTag> holding_;
   AccountIndexMap indexes_;
-  std::vector<std::unique_ptr<Account>> current_;  // By AccountIndex.
+  std::vector<Account::Pointer> current_;   // By AccountIndex.
   std::vector<RateLimiter> rate_limiters_;  // By AccountIndex; stale while the account is current.
   std::size_t current_count_ = 0;
-  std::multimap<AccountId, std::unique_ptr<Account>> noncurrent_;
+  std::multimap<AccountId, Account::Pointer> noncurrent_;
   boost::container::static_vector<BatchedRequest, kPrefetchBatchSize> requests_;
   std::size_t response_count_ = 0;
   std::array<EngineResponse, kPrefetchBatchSize> responses_;

@@ -232,6 +232,11 @@ void Session::refuse_previous_day_request(const Slot& slot, const auto& request)
   }
 }
 
+inline Account& Session::get_account(std::size_t account_index) const {
+  void* const memory = account_array_.find_memory(account_index);
+  return memory != nullptr ? *static_cast<Account*>(memory) : *slots_[account_index].account;
+}
+
 template <typename Request>
 void Session::dispatch_request(const Request& request) {
   constexpr bool kIsQuery = std::same_as<Request, ouch::AccountQuery>;
@@ -265,7 +270,7 @@ void Session::dispatch_request(const Request& request) {
   } else {
     ClientRequest converted = convert_request(request);
     if (converted.type < RequestType::kCancel) {
-      if (slot.has_login_conflict) [[unlikely]] {
+      if (!is_accepted_ && slot.has_login_conflict) [[unlikely]] {
         converted.refuse_order();
       }
       if (day_.has_previous_input()) [[unlikely]] {
@@ -277,17 +282,17 @@ void Session::dispatch_request(const Request& request) {
           return reject_request(request, RejectReason::kMarketClosed);
         }
       }
-      slot.max_received_id = std::max(slot.max_received_id, converted.order_id);
     }
-    if (converted.type < RequestType::kCancel && converted.order_id <= slot.max_resent_id &&
-        converted.order_id != OrderId{}) [[unlikely]] {
+    if (mode_ == RecoveryMode::kPlain && converted.type < RequestType::kCancel &&
+        converted.order_id <= slot.max_resent_id && converted.order_id != OrderId{}) [[unlikely]] {
       slot.recovery->on_request(converted, context_.now.wall);
       flush_recovery(slot);
     }
-    if (slot.is_move_due && converted.type >= RequestType::kCancel) [[unlikely]] {
+    if (has_moved_account_ && slot.is_move_due && converted.type >= RequestType::kCancel)
+        [[unlikely]] {
       report_move(slot);
     }
-    context_.accounts.submit_request(*slot.account, converted);
+    context_.accounts.submit_request(get_account(request.account_index), converted);
   }
 }
 
@@ -397,7 +402,8 @@ void Session::on_market_changed(const StreamEvent& event) {
   }
   for (Slot& slot : slots_) {
     slot.max_previous_day_id =
-        std::max(std::exchange(slot.max_received_id, {}), slot.max_resent_id);
+        std::max({context_.accounts.take_max_received_id(*slot.account),
+                  std::exchange(slot.max_unbound_id, {}), slot.max_resent_id});
     if (slot.recovery && slot.recovery->has_withheld_reports()) {
       abort(kDayChangeDuringRestatementText);
     } else if (slot.recovery) {
@@ -563,6 +569,9 @@ void Session::record_unbound_id(std::size_t account_index, const ClientRequest& 
 void Session::open_accounts(const AccountIndexSet& excluded_indexes) {
   const Login& login = *context_.reference_data.find_login(username);
   const std::size_t account_count = terms_.expected_epoch == Epoch{} ? login.account_ids.size() : 1;
+  if (slots_.empty()) {
+    account_array_ = AccountArray{account_count};
+  }
   for (std::size_t index = slots_.size(); index < account_count; ++index) {
     Slot& slot = slots_.emplace_back();
     if (mode_ != RecoveryMode::kCursor) {
@@ -581,7 +590,7 @@ void Session::open_accounts(const AccountIndexSet& excluded_indexes) {
                                                      cancel_on_disconnect_, terms_);
     }
     if (const auto entry = max_unbound_ids_.extract(index)) {
-      slot.max_received_id = entry.mapped();
+      slot.max_unbound_id = entry.mapped();
       context_.accounts.mark_order_id_used(*slot.account, entry.mapped());
     }
     if (mode_ == RecoveryMode::kPlain) {
@@ -592,6 +601,7 @@ void Session::open_accounts(const AccountIndexSet& excluded_indexes) {
 
 void Session::on_account_moved(std::size_t account_index) {
   Slot& slot = slots_[account_index];
+  has_moved_account_ = true;
   if (!std::exchange(slot.is_moved, true)) {
     slot.is_move_due = true;
   }

@@ -123,9 +123,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   [[nodiscard]] std::ptrdiff_t get_account_count() const { return std::ssize(slots_); }
   [[nodiscard]] bool has_unanswered_requests() const;
-  [[nodiscard]] bool has_moved_account() const {
-    return std::ranges::any_of(slots_, &Slot::is_moved);
-  }
+  [[nodiscard]] bool has_moved_account() const { return has_moved_account_; }
   [[nodiscard]] bool is_login_disabled() const { return is_login_disabled_; }
   [[nodiscard]] bool is_numbered() const { return terms_.numbering.run != 0; }
   [[nodiscard]] RecoveryMode get_mode() const { return mode_; }
@@ -143,10 +141,11 @@ class Session final : public Client, public ListHook<DirtyTag> {
   ReadBarrier login_barrier;      // Of the newest login or resume.
 
  private:
+  /// An order of a client with a cursor normally touches none of it.
   struct Slot {
     Account* account = nullptr;
     OrderId max_resent_id{};        // A copy of the recovery's, for the order path.
-    OrderId max_received_id{};      // Since the market open.
+    OrderId max_unbound_id{};       // Today's highest that was rejected before the slot existed.
     OrderId max_previous_day_id{};  // No higher id was used on the previous day.
     bool has_login_conflict = false;
     bool is_moved = false;
@@ -156,6 +155,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   template <typename Request>
   void dispatch_request(const Request& request);
+  [[nodiscard]] Account& get_account(std::size_t account_index) const;
   void dispatch_query(Slot& slot, const ouch::AccountQuery& query);
   /// Rejects a request that cannot use up an order id.
   void reject_request(const auto& request, RejectReason reason);
@@ -201,6 +201,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool is_accepted_ = false;  // Login Accepted has been queued once.
   bool has_client_left_ = false;
   bool is_login_disabled_ = false;
+  bool has_moved_account_ = false;
   SessionContext context_;
   std::vector<Slot> slots_;                    // Indexed by UserRefIdx.
   std::vector<std::uint8_t> waiting_indexes_;  // Of the replays that wait for output capacity.
