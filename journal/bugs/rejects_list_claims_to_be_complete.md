@@ -1,6 +1,6 @@
 # rejects_list_claims_to_be_complete: `orders rejects` lacks an engine's reject, yet claims to be complete
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -10,8 +10,8 @@ and the list had neither it nor a later `complete_after`.
 Cause: Only a session records a reject. `AccountTable::apply_response` drops a response for an account that the gateway
 has released.
 
-Fix: None yet. That function needs the gateway's `RejectLog`.
+Fix: That function records such a reject in the gateway's `RejectLog`.
 
-Test: `test_engine_reject_after_the_end_of_its_session_is_listed` is an expected failure.
+Test: `test_engine_reject_after_the_end_of_its_session_is_listed`.
 
-Cost: None.
+Cost: None. The row has no side, price, quantity, username or client order id, which the response lacks.

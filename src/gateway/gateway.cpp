@@ -57,7 +57,9 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
                                                     "Channels that a replica group closed")},
       account_count_{node.metrics.add_gauge("gateway_accounts", "Accounts owned or logging in")},
       gap_flag_{node.metrics.add_gauge("gateway_stream_gap",
-                                       "1 while orders wait for the trade stream, else 0")} {}
+                                       "1 while orders wait for the trade stream, else 0")} {
+  accounts_.set_reject_log(get_rejects());
+}
 
 void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
   accounts_.flush_requests();

@@ -1,14 +1,10 @@
 """Tests that `orders rejects` has each reject that follows its `complete_after`."""
 
-import pytest
-
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import wait_for_value
 
 
-@pytest.mark.xfail(reason="rejects_list_claims_to_be_complete: only a session records a reject",
-                   strict=True, raises=pytest.fail.Exception)
 def test_engine_reject_after_the_end_of_its_session_is_listed(start_exchange):
     cluster = start_exchange("gateway.resume_timeout=100ms")
     desk, gateway = RiskDesk(cluster), cluster.gateways[0]
@@ -22,6 +18,5 @@ def test_engine_reject_after_the_end_of_its_session_is_listed(start_exchange):
     cluster.set_fault_rules("engine-0")
     open_session(cluster, 2).enter_order(1)  # Its answer follows the reject.
     [row] = [row for row in desk.export_orders() if row["event"] == "rejected"]
-    result = desk.fetch_json("orders rejects --account-id 1")
-    if not result["rejects"] and result["complete_after"] < row["time"]:
-        pytest.fail(f"{result} lacks {row}")
+    [reject] = desk.fetch_json("orders rejects --account-id 1")["rejects"]
+    assert (reject["order_id"], reject["symbol"]) == (int(row["order_id"]), "SYM000")

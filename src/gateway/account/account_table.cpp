@@ -4,6 +4,7 @@
 #include <boost/hana/functional/overload.hpp>
 #include <utility>
 
+#include "gateway/session/reject_log.h"
 #include "wire/message_routes.h"
 
 namespace kestrel::gateway {
@@ -178,13 +179,27 @@ inline void AccountTable::apply_response(const EngineResponse& response) {
     return candidate.get_epoch() != Epoch{} && candidate.has_held(get_epoch(candidate));
   });
   if (account == nullptr) [[unlikely]] {
-    return;
+    return record_unreported_reject(response);
   }
   account->on_response(get_epoch(*account), response);
   if (account->has_held_requests() || account->is_epoch_stale() ||
       account->get_state() == AccountState::kMoved) [[unlikely]] {
     mark_changed(*account);
   }
+}
+
+[[gnu::noinline]] void AccountTable::record_unreported_reject(const EngineResponse& response) {
+  const OrderResponse& message = response.message;
+  if (message.outcome != Outcome::kRejected || rejects_ == nullptr) {
+    return;
+  }
+  const Instrument* const instrument =
+      context_.reference_data.find_instrument(message.instrument_id);
+  rejects_->add_reject(message.account_id,
+                       {.time = response.entry_time,
+                        .order_id = message.order_id,
+                        .reason = static_cast<RejectReason>(message.code),
+                        .symbol = instrument != nullptr ? instrument->symbol : Symbol{}});
 }
 
 void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime commit_time) {

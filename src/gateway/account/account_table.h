@@ -13,6 +13,8 @@
 
 namespace kestrel::gateway {
 
+class RejectLog;
+
 /// Owns a gateway's accounts, and passes requests and engine messages to them.
 ///
 /// At peak a read holds one request, and a datagram one response. Both are therefore collected
@@ -20,6 +22,9 @@ namespace kestrel::gateway {
 class AccountTable {
  public:
   AccountTable(const AccountContext& context, std::span<const GenesisAccount> genesis_accounts);
+
+  /// `rejects` gets each reject of an engine that arrives after its account's session has ended.
+  void set_reject_log(RejectLog& rejects) { rejects_ = &rejects; }
 
   /// Returns an account that is not current. It can hold requests until its grant.
   Account& add_account(AccountId account_id, ClientAddress client);
@@ -108,6 +113,7 @@ class AccountTable {
   void prefetch_responses() const;
   void apply_responses();
   void apply_response(const EngineResponse& response);
+  void record_unreported_reject(const EngineResponse& response);
   void on_rare_message(EngineId engine_id, Bytes message, WallTime commit_time);
   /// `predicate` selects among the accounts of `account_id`, the current one first.
   [[nodiscard]] Account* find_account(AccountId account_id, const auto& predicate) const;
@@ -125,6 +131,7 @@ class AccountTable {
   std::size_t response_count_ = 0;
   std::array<EngineResponse, kPrefetchBatchSize> responses_;
   std::vector<OrderIdReply> order_id_replies_;
+  RejectLog* rejects_ = nullptr;
 };
 
 }  // namespace kestrel::gateway
