@@ -31,5 +31,23 @@ TEST(OrderTableTest, MatchesASetOnBothSidesOfThePrimarySize) {
   EXPECT_EQ(ids, expected_ids);
 }
 
+TEST(OrderTableTest, AccountsReuseTheMemoryOfErasedOrdersAndOfClosedAccounts) {
+  OrderPool pool;
+  std::set<const Order*> addresses;
+  constexpr std::uint32_t kOpenCount = 20;
+  for (int account_index = 0; account_index < 100; ++account_index) {
+    OrderTable table{pool};
+    for (std::uint32_t id = 1; id <= 100; ++id) {
+      if (id > kOpenCount) {
+        table.erase(OrderId{id - kOpenCount});
+      }
+      table.insert({.id = OrderId{id}});
+      addresses.insert(table.find(OrderId{id}));
+    }
+    EXPECT_EQ(table.find(OrderId{}), nullptr);
+  }
+  EXPECT_EQ(addresses.size(), kOpenCount);
+}
+
 }  // namespace
 }  // namespace kestrel::gateway

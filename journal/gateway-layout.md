@@ -1,0 +1,1 @@
+# The memory layout of a gateway's accounts and orders
