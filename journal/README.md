@@ -117,6 +117,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The tail at 3M orders/s](long-stalls.md)
 - [Where the time goes](time-budget.md)
 - [The cost of an order in a backlog](backlog-cost.md)
+- [The memory layout of a gateway's accounts and orders](gateway-layout.md)
 - [Traffic that the cluster was not placed for](uneven-traffic.md)
 - [What binds at 6M orders/s, and on sockets](capacity.md)
 - [The load generator](load-generator.md)
