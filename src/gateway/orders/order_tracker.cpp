@@ -265,8 +265,8 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
                         .order_id = request.order_id,
                         .side = filter.side},
                        {.position = get_oldest_position(),
-                        .mass_cancel_number = rare_state_->mass_cancels.add_request(request.order_id, engine_id,
-                                                                        get_oldest_position()),
+                        .mass_cancel_number = rare_state_->mass_cancels.add_request(
+                            request.order_id, engine_id, get_oldest_position()),
                         .may_cancel_orders = true});
     }
   }
@@ -307,11 +307,11 @@ void OrderTracker::cancel_known_orders(OrderId order_id, OrderFilter filter,
   }
   for (std::size_t index = 0; index < max_releases.size(); ++index) {
     if (const auto engine_id = static_cast<EngineId>(index); max_releases[index].order_count > 0) {
-      send_mass_cancel(
-          engine_id, {.instrument_id = filter.instrument_id, .side = filter.side},
-          {.max_release = max_releases[index],
-           .position = position,
-           .mass_cancel_number = rare_state_->mass_cancels.add_request(order_id, engine_id, position)});
+      send_mass_cancel(engine_id, {.instrument_id = filter.instrument_id, .side = filter.side},
+                       {.max_release = max_releases[index],
+                        .position = position,
+                        .mass_cancel_number =
+                            rare_state_->mass_cancels.add_request(order_id, engine_id, position)});
     }
   }
 }
@@ -395,7 +395,8 @@ void OrderTracker::uncount_order(const Order& order) {
 
 void OrderTracker::index_order(const Order& order) {
   if (has_side_masks_ && order.get_uncanceled_quantity() > 0) {
-    rare_state_->side_masks[to_underlying(order.instrument_id)] |= get_side_mask(order.get_final_side());
+    rare_state_->side_masks[to_underlying(order.instrument_id)] |=
+        get_side_mask(order.get_final_side());
   }
 }
 
@@ -428,7 +429,8 @@ void OrderTracker::expire_withheld_rejects() {
 
 void OrderTracker::defer_reject(const ClientReport& report) {
   if (rare_state_->deferred_rejects.size() < kMaxDeferredRejectCount) {
-    rare_state_->deferred_rejects.push_back({report, highest_replacement_id_, pending_replace_count_});
+    rare_state_->deferred_rejects.push_back(
+        {report, highest_replacement_id_, pending_replace_count_});
     has_deferred_rejects_ = true;
   } else {
     client_.send_report({.type = ReportType::kAborted});
@@ -713,12 +715,14 @@ std::optional<Usage> OrderTracker::get_releasable() const {
 bool OrderTracker::may_change_order(const Order& order) const {
   const std::size_t index = to_underlying(order.engine_id);
   return order.is_pending_replacement || order.pending_replace_count > 0 ||
-         get_engine_counts(order.engine_id).taker_count > 0 || rare_state_->reduction_counts[index].mass_cancel_count > 0;
+         get_engine_counts(order.engine_id).taker_count > 0 ||
+         rare_state_->reduction_counts[index].mass_cancel_count > 0;
 }
 
 bool OrderTracker::expects_answers() const {
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
-    if (has_pending_requests(static_cast<EngineId>(index)) && !context_.engines[index].is_stalled()) {
+    if (has_pending_requests(static_cast<EngineId>(index)) &&
+        !context_.engines[index].is_stalled()) {
       return true;
     }
   }

@@ -166,7 +166,8 @@ class OrderTracker {
   [[nodiscard]] bool expects_answers() const;
   /// No Enter or Replace may overtake them.
   [[nodiscard]] bool has_unsent_reductions(EngineId engine_id) const {
-    return unbounded_count_ > 0 && rare_state_->reduction_counts[to_underlying(engine_id)].unsent_count > 0;
+    return unbounded_count_ > 0 &&
+           rare_state_->reduction_counts[to_underlying(engine_id)].unsent_count > 0;
   }
   /// Returns a bound of the ids of today's unanswered Replaces. An engine may yet leave them free.
   [[nodiscard]] OrderId get_highest_replacement_id() const { return highest_replacement_id_; }
