@@ -1,6 +1,8 @@
 #pragma once
 
+#ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
+#endif
 
 #include <boost/pool/pool.hpp>
 #include <cstddef>
@@ -18,15 +20,19 @@ class ObjectPool {
  public:
   [[nodiscard]] Object* create_object(auto&&... arguments) {
     void* const memory = pool_.malloc();
+#ifdef __SANITIZE_ADDRESS__
     ASAN_UNPOISON_MEMORY_REGION(memory, sizeof(Object));
+#endif
     return new (memory) Object{std::forward<decltype(arguments)>(arguments)...};
   }
 
   void destroy_object(Object* object) {
     std::destroy_at(object);
     pool_.free(object);
+#ifdef __SANITIZE_ADDRESS__
     // The free list uses the first word.
     ASAN_POISON_MEMORY_REGION(reinterpret_cast<void**>(object) + 1, sizeof(Object) - sizeof(void*));
+#endif
   }
 
  private:
