@@ -62,6 +62,7 @@ So a backlog drains 1 to 5% faster. No effect on accept p99 was resolved.
 |---|---|
 | A leader defers 256 KiB, not 64 | Requote waves, in alternating runs: 1.76, 2.34, 4.24, 1.46% over 20 µs, against 1.69, 2.04, 1.93, 2.76. Not resolved there or on the hot load, and it would reach the channels' admission limit |
 | A leader that is behind applies at least 1.5 KB | Its apply costs 4% less at saturation, but each step delays forwarding by about 12 µs |
+| A leader applies nothing for 30 µs after a stall of its loop | On the light load, the mean transit in that time fell from 2.6, 2.8, 2.9 µs to 2.2, 2.3, 2.3. Its effect on accept latency was not measured, and the replica would need the loop's stall times, so it is not kept |
 | A prefetch batch ends with a whole command, or has 64 or 96 messages | 0 to 3% in batches of over 32, and nothing in the others |
 | More passes: the new level of a replace, and the makers of a day order that crosses | 4% faster in batches with large books, and up to 4% slower with small ones |
 | A backup prefetches the account when it appends an entry | 30 to 60 ns for a lone request, and nothing in a backlog. It needs a call of the state machine from `on_datagram` |
