@@ -61,6 +61,18 @@ limit changed every 37 ms of one run of `requote-waves`. Cells are the % of orde
 
 Accept latency gained nothing, and the round trip lost.
 
+## Another order of work after a stall gained nothing
+
+A tick's backlog is the largest cause on a quiet host. Two rules applied after each stall of 20 to 100 µs, and the variant changed every 7 ms of one run. Cells are the % over 20 µs
+of the orders that were sent 10 to 60 µs late, which stand for a backlog. The host withheld 0.6 to 2.7 CPUs, so a gain of a tenth would not be resolved.
+
+| Rule | `steady` | `cancel-waves` | `at-limit` |
+|---|---|---|---|
+| None | 31.1 | 32.1 | 20.4 |
+| For 12 µs, read only clients, and run none of the loop's timers | 32.0 | 33.4 | 21.2 |
+| For 30 µs, forward after every 150 bytes | 28.8 | 33.5 | 20.7 |
+| Both | 35.2 | 32.9 | 24.2 |
+
 ## What stands in the way
 
 - A saturated gateway needs about 850 ns a request, of which 400 precede the send. No part has a fifth of it.
