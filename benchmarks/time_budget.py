@@ -141,7 +141,7 @@ def print_latencies(report: Any) -> None:
           *(f"{cause} {100 * share:.2f}" for cause, share in causes if share >= MIN_PRINTED_SHARE))
     if feed := report.get("feed"):
         print("feed delay p50/p90/p99 us:", format_values(feed["delay_us"], "p50", "p90", "p99"),
-              "lost", feed["lost_count"])
+              "lost", feed["lost_count"], "dropped packets", feed.get("dropped_packet_count"))
 
 
 def print_usage(usage: Usage, orders_per_second: float) -> None:

@@ -1,16 +1,18 @@
-# bench-feed-loss: the bench's subscriber misses live feed messages at 3M orders/s
+# bench-feed-loss: the bench's subscriber missed live feed messages at 3M orders/s
 
-Status: open
+Status: fixed for a bench that runs as root. Any other now reports its own drops.
 
 Found by: the project's own measurements.
 
-Symptom: Three runs of 60 s with 8 gateways and 6 engines missed 63,886, 45,947 and 32,785 live messages. Earlier runs of 25 s, with 9 and 4, missed none.
-The runs had no violation. A subscriber sees such a gap by its sequence numbers, and [requests it](../../docs/market-data.md#recovery).
+Symptom: Three runs of 60 s with 8 gateways and 6 engines missed 63,886, 45,947 and 32,785 live messages. The runs had no violation.
 
-Cause: Not shown. The subscriber now shares 4 background CPUs, where it had 7, so its socket probably overflows.
+Cause: The subscriber's own sockets overflowed. They held a tenth of a second, and its thread shares 4 CPUs with the nodes' background threads. In a run of
+30 s on a busy host, it missed 1.9 million messages, and the kernel counted 39,301 dropped packets on its six sockets, of about 50 messages each.
+No replica had a failed send. Pauses of the standby or the responder, of 30 to 250 ms, lost nothing, also while the leader's feed thread shared its CPU with 12 busy processes.
 
-Fix: None.
+Fix: The subscriber forces buffers of 256 MiB. The kernel stamps each packet on arrival, so the delays mean what they did. The report has
+`dropped_packet_count`, which tells the subscriber's loss from the feed's.
 
-Test: None, because it needs a whole host at peak load.
+Test: `test_feed_subscriber_drops_no_packet_while_it_gets_no_cpu`. Its pause of 5 s lost 109,338 messages before, and none after.
 
-Cost: None.
+Cost: Kernel memory while the subscriber is behind.

@@ -11,6 +11,7 @@ import signal
 import struct
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -294,6 +295,19 @@ def test_init_writes_a_cluster_without_starting_it(tmp_path):
     assert cluster.config["stream"]["journal_retention_bytes"] > 0
     assert cluster.config["replication"]["durability"] == "replicated"
     assert not cluster.fetch_running_nodes()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a buffer above net.core.rmem_max needs root")
+def test_feed_subscriber_drops_no_packet_while_it_gets_no_cpu(start_bench):
+    process, cluster = start_bench("--engines", "1", "--rate", "40000", "--duration", "6",
+                                   "--warmup", "0", "--json", SLOW_HEARTBEATS)
+    cluster.nodes["engine-0-0"].wait_for_metric("feed_messages_total", 10_000)
+    process.send_signal(signal.SIGSTOP)  # The load has a process of its own.
+    time.sleep(5)  # The length of the fault.
+    process.send_signal(signal.SIGCONT)
+    feed = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])["feed"]
+    assert feed["message_count"] > 0
+    assert feed["dropped_packet_count"] == 0
 
 
 def test_unexpected_node_exit_fails_the_run(start_bench):

@@ -1,5 +1,6 @@
 #include "bench/feed_subscriber.h"
 
+#include <linux/sock_diag.h>
 #include <pthread.h>
 
 #include <future>
@@ -13,6 +14,9 @@ namespace {
 
 /// The kernel stamps each packet, so batching changes no figure, and spares the publisher a wakeup.
 constexpr Duration kBatchInterval = 2ms;
+/// At 3 million orders/s this holds seconds of a feed, and a usual net.core.rmem_max a tenth of
+/// one. The thread can wait longer than that for the CPUs, which it shares with the nodes' threads.
+constexpr int kPrivilegedBufferBytes = 256 << 20;
 constexpr Duration kReportTimeout = 200ms;
 constexpr Duration kSnapshotTimeout = 30s;
 constexpr Duration kReplayInterval = 200ms;
@@ -39,6 +43,14 @@ Result<std::vector<FeedAddresses>> list_feed_addresses(const Deployment& deploym
   return feeds;
 }
 
+std::uint32_t count_dropped_packets(const FileDescriptor& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
+  socklen_t size = sizeof(counters);
+  KESTREL_ASSERT(::getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size) == 0,
+                 "SO_MEMINFO failed with errno {}", errno);
+  return counters[SK_MEMINFO_DROPS];
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FeedSubscriber>> FeedSubscriber::start(const Deployment& deployment,
@@ -53,6 +65,7 @@ Result<std::unique_ptr<FeedSubscriber>> FeedSubscriber::start(const Deployment& 
     auto socket = open_live_socket(addresses);
     KESTREL_RETURN_IF_ERROR(socket);
     KESTREL_RETURN_IF_ERROR(set_socket_option(*socket, SOL_SOCKET, SO_TIMESTAMPNS, 1));
+    std::ignore = set_socket_option(*socket, SOL_SOCKET, SO_RCVBUFFORCE, kPrivilegedBufferBytes);
     subscriber->feeds_.push_back({addresses, std::move(*socket)});
   }
   subscriber->thread_ =
@@ -62,7 +75,7 @@ Result<std::unique_ptr<FeedSubscriber>> FeedSubscriber::start(const Deployment& 
 
 void FeedSubscriber::run_thread(const std::stop_token& stop_token) {
   ::pthread_setname_np(::pthread_self(), "feed-check");
-  raise_thread_weight();  // Its sockets hold only a tenth of a second.
+  raise_thread_weight();
   ByteBuffer buffer(UINT16_MAX);
   while (!stop_token.stop_requested()) {
     std::this_thread::sleep_for(kBatchInterval);
@@ -117,6 +130,7 @@ FeedResult FeedSubscriber::finish_check() {
   resolve_samples(WallTime::max());
   std::vector<std::future<Result<ReplayedFeed>>> replays(feeds_.size());
   for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    result_.dropped_packet_count += count_dropped_packets(feeds_[index].socket);
     replays[index] = std::async(std::launch::async, &FeedSubscriber::check_book, this, index);
   }
   for (std::size_t index = 0; index < feeds_.size(); ++index) {

@@ -13,6 +13,7 @@ namespace kestrel::bench {
 struct FeedResult {
   std::uint64_t message_count = 0;           // In live packets.
   std::uint64_t lost_count = 0;              // Between those.
+  std::uint64_t dropped_packet_count = 0;    // By the subscriber's own sockets.
   std::uint64_t compared_message_count = 0;  // Those that a replay of the logs produced too.
   std::uint64_t compared_order_count = 0;    // Of the final books.
   LatencyHistogram delay;  // From the client's receipt of an Accepted to the arrival of its `A`.

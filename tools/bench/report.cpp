@@ -144,6 +144,7 @@ class ReportBuilder {
                          {"sample_count", feed->delay.count_samples()},
                          {"message_count", feed->message_count},
                          {"lost_count", feed->lost_count},
+                         {"dropped_packet_count", feed->dropped_packet_count},
                          {"compared_message_count", feed->compared_message_count},
                          {"compared_order_count", feed->compared_order_count}};
     }
