@@ -107,8 +107,9 @@ EntryEncoder::Run EntryEncoder::encode_entries(const std::array<Bytes, 2>& parts
   const std::size_t source_size = std::min(first_size + parts[1].size(), kMaxRunSize);
   source_.resize(
       std::max(source_.size(), (1 + kMaxTradeExpansion) * source_size + 2 * kRowChunkSize));
-  std::ranges::copy(parts[0].first(first_size), source_.begin());
-  std::ranges::copy(parts[1].first(source_size - first_size), &source_[first_size]);
+  // GCC's std::ranges::copy would take one byte at a time.
+  std::copy_n(parts[0].data(), first_size, source_.data());
+  std::copy_n(parts[1].data(), source_size - first_size, &source_[first_size]);
   std::fill_n(&source_[source_size], kRowChunkSize, std::byte{});
   zeros_offset_ = source_size;
   unpacked_end_ = source_size + kRowChunkSize;
@@ -328,7 +329,7 @@ std::optional<std::size_t> EntryDecoder::copy_packed_trades(MutableBytes room) {
   if (packed_trades_.size() > room.size()) {
     return std::nullopt;
   }
-  std::ranges::copy(packed_trades_, room.begin());
+  std::memcpy(room.data(), packed_trades_.data(), packed_trades_.size());
   return packed_trades_.size();
 }
 

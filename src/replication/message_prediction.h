@@ -13,8 +13,6 @@ namespace kestrel::replication {
 /// here is part of the format of a log segment. `coder` is a ResidualEncoder or a ResidualDecoder.
 class MessagePredictor {
  public:
-  static constexpr std::size_t kMaxFieldCount = 4;  // In one message.
-
   /// Calls `visit` with a function that codes one message, if `type` has predicted fields.
   void visit_message_coder(MessageType type, std::size_t size, auto& coder, auto visit) {
     if (type == MessageType::kEnterRequest && size == sizeof(EnterRequest)) {
@@ -34,7 +32,8 @@ class MessagePredictor {
   };
 
   Instrument& get_instrument(const std::byte* instrument_id) {
-    return instruments_[load_word(instrument_id) % instruments_.size()];
+    return instruments_[load_value<std::uint16_t>({instrument_id, sizeof(InstrumentId)}) %
+                        instruments_.size()];
   }
 
   static void code_reserve_price(auto& coder, std::byte* field, Instrument& last) {

@@ -33,23 +33,48 @@ struct Shuffle {
   VectorBytes unpacking_indexes{};
 };
 
+/// The indexes of a Shuffle for 8 bytes, and how many of those vary.
+struct HalfShuffle {
+  std::uint64_t packing_indexes = 0;
+  std::uint64_t unpacking_indexes = 0;
+  std::size_t size = 0;
+};
+
+/// Indexed by the mask of the varying bytes.
+constexpr auto kHalfShuffles = [] {
+  constexpr std::uint64_t kZeroIndex = 0x80;
+  std::array<HalfShuffle, 256> shuffles{};
+  for (std::size_t mask = 0; mask < shuffles.size(); ++mask) {
+    HalfShuffle& shuffle = shuffles[mask];
+    for (std::uint64_t offset = 0; offset < 8; ++offset) {
+      const bool is_varying = (mask >> offset & 1) != 0;
+      shuffle.packing_indexes |= (is_varying ? offset : 0) << (8 * shuffle.size);
+      shuffle.unpacking_indexes |= (is_varying ? shuffle.size++ : kZeroIndex) << (8 * offset);
+    }
+  }
+  return shuffles;
+}();
+
 std::array<Shuffle, kVectorCount> compute_shuffles(RowLayout layout) {
-  constexpr std::uint8_t kZeroIndex = 0x80;
+  constexpr std::uint64_t kOnes = 0x0101'0101'0101'0101;
+  const auto store_indexes = [](std::uint8_t* address, std::uint64_t indexes) {
+    std::memcpy(address, &indexes, sizeof(indexes));
+  };
   std::array<Shuffle, kVectorCount> shuffles;
   std::size_t packed_offset = 0;
   for (std::size_t index = 0; index < kVectorCount; ++index) {
     Shuffle& shuffle = shuffles[index];
     shuffle.row_offset = get_vector_offset(layout.row_size, index);
     shuffle.packed_offset = packed_offset;
-    shuffle.unpacking_indexes.fill(kZeroIndex);
-    std::uint8_t size = 0;
-    for (std::uint32_t bits = layout.varying_mask >> (index * kVectorSize) & 0xFFFF; bits != 0;
-         bits &= bits - 1) {
-      const std::size_t offset = index * kVectorSize + std::countr_zero(bits) - shuffle.row_offset;
-      shuffle.packing_indexes[size] = offset;
-      shuffle.unpacking_indexes[offset] = size++;
-    }
-    packed_offset += size;
+    const std::uint64_t mask =
+        (layout.varying_mask & UINT64_MAX << (index * kVectorSize)) >> shuffle.row_offset;
+    const HalfShuffle& low = kHalfShuffles[mask & 0xFF];
+    const HalfShuffle& high = kHalfShuffles[mask >> 8 & 0xFF];
+    store_indexes(shuffle.packing_indexes.data(), low.packing_indexes);
+    store_indexes(&shuffle.packing_indexes[low.size], high.packing_indexes + 8 * kOnes);
+    store_indexes(shuffle.unpacking_indexes.data(), low.unpacking_indexes);
+    store_indexes(&shuffle.unpacking_indexes[8], high.unpacking_indexes + low.size * kOnes);
+    packed_offset += low.size + high.size;
   }
   return shuffles;
 }
