@@ -114,6 +114,10 @@ void restore_report(const TradeRow& row, const PartyFields& party, StreamEvent& 
 
 bool try_encode_trades(EventSpan events, ByteBuffer& output) {
   KESTREL_ASSERT(events.size() <= kBlockEventCount, "a block of {} events", events.size());
+  // The block then has no event from before the activation.
+  if (events.empty() || !is_encodable_report(events.front())) {
+    return false;
+  }
   alignas(TradeRow) std::array<std::byte, kMaxTradeCount * sizeof(TradeRow)> rows;
   std::vector<StreamEvent> other_events;
   std::size_t trade_count = 0;

@@ -13,7 +13,7 @@
 namespace kestrel {
 
 /// Appends the payload of at most kBlockEventCount `events` to `output`. Returns false, and appends
-/// nothing, if too few are pairs of reports whose `journal_version` permits it.
+/// nothing, if too few are pairs of reports, or the `journal_version` of the first forbids it.
 [[nodiscard]] bool try_encode_trades(EventSpan events, ByteBuffer& output);
 
 /// Tells the payloads of try_encode_trades from those of encode_events.

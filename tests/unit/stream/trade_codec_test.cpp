@@ -73,12 +73,12 @@ TEST(TradeCodecTest, AReportTakesLessThan13Bytes) {
   EXPECT_LT(encode_block(make_trade_events(2, kBlockEventCount, 0)).size(), 13 * kBlockEventCount);
 }
 
-TEST(TradeCodecTest, ReportsOfEarlierRulesKeepTheReleasedEncoding) {
+TEST(TradeCodecTest, BlockWithAReportOfEarlierRulesKeepsTheReleasedEncoding) {
   auto events = make_trade_events(2, kBlockEventCount, 0);
   for (StreamEvent& event : events) {
     event.journal_version = {};
+    ASSERT_TRUE(has_direct_access(encode_block(events)));
   }
-  EXPECT_TRUE(has_direct_access(encode_block(events)));
 }
 
 TEST(TradeCodecTest, TheReleasedDecoderRejectsAPayload) {
