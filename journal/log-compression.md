@@ -63,3 +63,5 @@ Offsets in the ring and in memory stay those of plain entries, so only the files
 - By itself the compression made `pinned` worse. It moves work from the disk to the background CPUs, which were already full, and the
   gateways' stream went through a thread there: at 5M orders/s, three of three runs refused orders, against two of three.
   It needs [the stream on rings](stream-on-rings.md).
+
+[Writing fewer bytes](written-bytes.md) continues this.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "accounts/ledger_checkpoint.h"
+#include "core/version_state.h"
 #include "stream/account_shards.h"
 #include "stream/send_array.h"
 
@@ -143,7 +144,8 @@ void AccountService::save_checkpoint() {
   checkpoint_buffer_->clear();
   append_value(*checkpoint_buffer_, receiver_.get_position());
   append_bytes(*checkpoint_buffer_, std::as_bytes(table_.get_ledgers()));
-  checkpoints_.save(to_underlying(sequence), [buffer = checkpoint_buffer_] { return buffer; });
+  checkpoints_.save(to_underlying(sequence), context_.versions->get_active_version(),
+                    [buffer = checkpoint_buffer_] { return buffer; });
   saved_sequence_ = sequence;
   checkpoint_count_.add();
 }

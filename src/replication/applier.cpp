@@ -238,7 +238,7 @@ void Applier::install_checkpoint(CheckpointImage image) {
 
 void Applier::store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase) {
   const std::uint64_t index = image->get_position().index;
-  const bool has_started = store_.save(index, [image] {
+  const bool has_started = store_.save(index, group_.node.versions->get_active_version(), [image] {
     image->hash = XXH3_64bits(image->bytes.data(), image->bytes.size());
     return SharedBuffer{image, &image->bytes};
   });

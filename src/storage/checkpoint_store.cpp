@@ -73,11 +73,12 @@ Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
 }
 
 bool CheckpointStore::save(std::uint64_t index, ByteBuffer payload) {
-  return save(index,
+  return save(index, kOldestRuleVersion,
               [buffer = std::make_shared<const ByteBuffer>(std::move(payload))] { return buffer; });
 }
 
-bool CheckpointStore::save(std::uint64_t index, PayloadProducer producer) {
+bool CheckpointStore::save(std::uint64_t index, RuleVersion active_version,
+                           PayloadProducer producer) {
   if (is_saving()) {
     return false;
   }
@@ -86,11 +87,13 @@ bool CheckpointStore::save(std::uint64_t index, PayloadProducer producer) {
   if (index != indexes_.newest) {
     indexes_ = {index, index > indexes_.newest ? indexes_.newest : 0};
   }
-  const auto write_file = [disk = disk_, name = name_, version = versions_.newest,
+  const auto replace_file = active_version >= RuleVersion::kRelease041 ? replace_compressed_file
+                                                                       : replace_checksummed_file;
+  const auto write_file = [replace_file, disk = disk_, name = name_, version = versions_.newest,
                            indexes = indexes_, producer = std::move(producer),
                            result = save_result_] {
     const std::string file_name = make_pattern(name).format_name(indexes.newest);
-    *result = replace_checksummed_file(*disk, file_name, version, *producer()).and_then([&] {
+    *result = replace_file(*disk, file_name, version, *producer()).and_then([&] {
       return remove_other_checkpoints(*disk, name, indexes.newest, indexes.fallback);
     });
   };

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "core/rule_version.h"
 #include "storage/checksummed_file.h"
 
 namespace kestrel {
@@ -37,7 +38,8 @@ class CheckpointStore {
   /// Starts writing a checkpoint. Returns false, and does nothing, while is_saving().
   bool save(std::uint64_t index, ByteBuffer payload);
   /// As above, but serializes in the background too.
-  bool save(std::uint64_t index, PayloadProducer producer);
+  /// `active_version` selects the file's format.
+  bool save(std::uint64_t index, RuleVersion active_version, PayloadProducer producer);
 
   [[nodiscard]] bool is_saving() const { return !disk_->is_complete(save_operation_); }
   /// Returns the failure of the last save, once that has ended. It leaves the stored checkpoints

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "storage/compressed_payload.h"
 #include "storage/crc32c.h"
 
 namespace kestrel {
@@ -10,6 +11,9 @@ namespace {
 
 /// Bounds the page cache that a large file occupies, and the burst that delays the log's syncs.
 constexpr std::size_t kWriteBatchSize = 4 << 20;
+
+/// In FileHeader::version, so that an earlier release refuses the file, and does not skip it.
+constexpr std::uint32_t kCompressedFlag = 1 << 16;
 
 struct FileHeader {
   std::uint32_t checksum = 0;  // Of the rest of the file.
@@ -65,6 +69,11 @@ Result<> replace_checksummed_file(Disk& disk, const std::string& name, std::uint
   return result;
 }
 
+Result<> replace_compressed_file(Disk& disk, const std::string& name, std::uint32_t version,
+                                 Bytes payload) {
+  return replace_checksummed_file(disk, name, version | kCompressedFlag, compress_payload(payload));
+}
+
 Result<ChecksummedFile> read_checksummed_file(DiskReader& disk, const std::string& name,
                                               VersionRange versions) {
   const auto has_file = disk.has_file(name);
@@ -86,11 +95,13 @@ Result<ChecksummedFile> read_checksummed_file(DiskReader& disk, const std::strin
       header != make_file_header(header.version, payload)) {
     return ChecksummedFile{FileStatus::kCorrupt};
   }
-  if (header.version < versions.oldest || header.version > versions.newest) {
-    return make_error("{} has format version {}, expected {}", name, header.version,
-                      versions.newest);
+  const std::uint32_t version = header.version & ~kCompressedFlag;
+  if (version < versions.oldest || version > versions.newest) {
+    return make_error("{} has format version {}, expected {}", name, version, versions.newest);
   }
-  return ChecksummedFile{FileStatus::kValid, std::move(payload), header.version};
+  auto content = version == header.version ? std::move(payload) : decompress_payload(payload);
+  return content ? ChecksummedFile{FileStatus::kValid, std::move(*content), version}
+                 : ChecksummedFile{FileStatus::kCorrupt};
 }
 
 }  // namespace kestrel

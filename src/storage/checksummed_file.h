@@ -14,6 +14,10 @@ namespace kestrel {
 [[nodiscard]] Result<> replace_checksummed_file(Disk& disk, const std::string& name,
                                                 std::uint32_t version, Bytes payload);
 
+/// As above, but the file is compressed, and release 0.4.0 refuses it.
+[[nodiscard]] Result<> replace_compressed_file(Disk& disk, const std::string& name,
+                                               std::uint32_t version, Bytes payload);
+
 /// The payload formats that a reader accepts. A writer uses the newest.
 struct VersionRange {
   constexpr VersionRange(std::uint32_t version) : VersionRange{version, version} {}

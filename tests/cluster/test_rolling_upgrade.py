@@ -1,5 +1,6 @@
 """Upgrades a running cluster to the stand-in for the next release. See tests/trial."""
 
+import contextlib
 import json
 import re
 
@@ -129,22 +130,30 @@ def test_new_generation_keeps_the_rule_version(start_exchange):
 
 
 def test_files_keep_the_formats_of_release_0_4_0_until_the_activation(start_exchange):
-    cluster = start_exchange("max_rule_version=3", "replication.segment_bytes=131072")
-    replica = cluster.nodes["sequencer-0"]
+    cluster = start_exchange("max_rule_version=3", "replication.segment_bytes=131072",
+                             "stream.ledger_checkpoint_event_count=1000")
 
     def read_formats(pattern, offset):
-        return {content[offset] for path in replica.data_directory.glob(pattern)
-                if len(content := path.read_bytes()) > offset}
+        formats = set()
+        for path in (cluster.directory / "data").glob(pattern):
+            with contextlib.suppress(FileNotFoundError):  # A newer checkpoint has replaced it.
+                formats.update(path.read_bytes()[offset:offset + 1])
+        return formats
+
+    def read_compression_flags():
+        return read_formats("*/*.checkpoint", 6)
 
     def read_segment_versions():
-        return read_formats("log-*.entries", 4)
+        return read_formats("sequencer-0/log-*.entries", 4)
 
     def read_first_block_formats():
-        return read_formats("trades.*.segment", 48)
+        return read_formats("sequencer-0/trades.*.segment", 48)
 
     with BackgroundLoad(cluster):
         wait_until(read_first_block_formats, "a closed journal file")
         assert (read_segment_versions(), read_first_block_formats()) == ({3}, {0})
+        assert wait_until(read_compression_flags, "a checkpoint") == {0}
         set_max_rule_version(cluster, 255)
         wait_until(lambda: 4 in read_segment_versions() and 1 in read_first_block_formats(),
                    "files in the new formats")
+        wait_until(lambda: 1 in read_compression_flags(), "a compressed checkpoint")

@@ -5,6 +5,7 @@
 #include "feed/message_codec.h"
 #include "fuzz/fuzz_target.h"
 #include "replication/entry_codec.h"
+#include "storage/compressed_payload.h"
 #include "stream/journal/journal_layout.h"
 #include "stream/journal/trade_codec.h"
 #include "wire/feed_records.h"
@@ -153,6 +154,14 @@ Seeds make_trade_codec_seeds() {
   return seeds;
 }
 
+void run_compressed_payload(Bytes input) {
+  std::ignore = decompress_payload(input);
+  KESTREL_ASSERT(std::ranges::equal(decompress_payload(compress_payload(input)).value(), input),
+                 "the round trip changed {} bytes", input.size());
+}
+
+Seeds make_compressed_payload_seeds() { return {compress_payload(make_trade_codec_seeds()[0])}; }
+
 ByteBuffer unpack_array(const PackedRows& array) {
   ByteBuffer rows(array.get_row_count() * array.get_layout().row_size);
   array.unpack_rows(rows);
@@ -194,6 +203,7 @@ std::vector<Target> list_codec_targets() {
   return {{"feed_codec", run_feed_codec, make_feed_codec_seeds},
           {"log_codec", run_log_codec, make_log_codec_seeds},
           {"trade_codec", run_trade_codec, make_trade_codec_seeds},
+          {"compressed_payload", run_compressed_payload, make_compressed_payload_seeds},
           {"packed_rows", run_packed_rows, make_packed_row_seeds}};
 }
 
