@@ -4,6 +4,7 @@ import json
 import pathlib
 import re
 import shutil
+import struct
 
 import pytest
 
@@ -27,6 +28,16 @@ def generate_reports(cluster, count, account_id=LARGE_ACCOUNT_IDS[0]):
     after = desk.fetch_last_sequence()
     open_session(cluster, account_id).fill_sequencer_log(count)
     wait_for_value(lambda: len(desk.export_trades("--after", after)), count)
+
+
+def corrupt_journal_block(path, sequence):
+    """Corrupt the block that has `sequence` in the journal file `path`."""
+    content, offset = path.read_bytes(), 32
+    while True:
+        event_count, payload_size, first = struct.unpack_from("<4xHHQ", content, offset)
+        if first <= sequence < first + event_count:
+            return corrupt_file(path, offset + 16 + payload_size // 2)
+        offset += 16 + payload_size
 
 
 def advance_checkpoints(cluster, account_id=LARGE_ACCOUNT_IDS[0]):
@@ -205,12 +216,13 @@ def test_voided_executions_are_listed_after_retention(start_exchange, tmp_path):
 def test_voided_executions_are_listed_without_totals(stored_cluster, tmp_path,  # noqa: F811
                                                      is_last_match_readable):
     generate_reports(stored_cluster, 20_000, account_id=6)
+    middle_sequence = RiskDesk(stored_cluster).fetch_last_sequence() - 10_000
     if is_last_match_readable:
         open_session(stored_cluster, 6).generate_trade_reports(2, SYMBOLS[1])
     advance_checkpoints(stored_cluster, account_id=6)
     stored_cluster.run_command("backup", tmp_path / "backup")
     path = next((tmp_path / "backup/sequencer").glob("trades*.open"))
-    corrupt_file(path, offset=250_000)  # Within the 20,000 reports.
+    corrupt_journal_block(path, middle_sequence)
     if (row_count := void_one_match(stored_cluster, 6, tmp_path / "backup")) != 2:
         pytest.fail(f"the list has {row_count} rows")
 

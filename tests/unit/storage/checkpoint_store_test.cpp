@@ -55,7 +55,7 @@ TEST_F(CheckpointStoreTest, FallsBackAndThenReplacesTheCorruptCheckpoint) {
 }
 
 TEST_F(CheckpointStoreTest, CompressesOnlyOnceRelease041IsActive) {
-  const auto payload = std::make_shared<const ByteBuffer>(make_payload(1, 100'000));
+  SharedBuffer payload = std::make_shared<const ByteBuffer>(make_payload(1, 100'000));
   ASSERT_TRUE(store_.save(10, RuleVersion::kRelease040, [&] { return payload; }));
   ASSERT_TRUE(store_.save(20, RuleVersion::kRelease041, [&] { return payload; }));
   const MemoryDisk::Image image = disk_.copy_image();
