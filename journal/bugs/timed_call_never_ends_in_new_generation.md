@@ -1,15 +1,15 @@
 # A volatility call or a timed call never ends in a new generation
 
-Status: open
+Status: fixed under rule version 4.
 
 Found by: a model tester.
 
 Symptom: The instrument stayed in its call until an operator ran `uncross`. After a restart, it ends by itself.
 
-Cause: The genesis keeps the phase, but neither the duration nor that it was a volatility call. Only the engine has the duration.
+Cause: The genesis kept the phase, but neither the duration nor that it was a volatility call. Only the engine had the duration.
 
-Fix: None, and none was tried. No order survives, so the genesis could end a volatility call; a timed one needs its duration in the status report.
+Fix: An instrument's status has the duration, so the stream, every backup and the genesis do. The call starts its duration again, as after a halt.
 
-Test: `test_volatility_call_ends_or_stays_one_in_a_new_generation`, an expected failure.
+Test: `test_timed_call_ends_by_itself_in_a_new_generation` and `test_running_call_of_a_genesis_lasts_its_duration`.
 
-Cost: None.
+Cost: The field was two bytes of padding, so a carried duration has whole seconds and at most 18 hours.

@@ -101,6 +101,9 @@ void Auctioneer::write_collar(InstrumentId instrument_id, Price reference_price,
 
 void Auctioneer::begin_call(InstrumentStatus status, Duration duration) {
   status.phase = TradingPhase::kCall;
+  if (rule_version_ >= RuleVersion::kRelease041) {
+    status.set_call_duration(static_cast<std::uint32_t>(duration / 1ms));
+  }
   statuses_.set_status(status);
   Call& call = calls_[status.instrument_id];
   call = {.duration = duration, .due_time = call.due_time};
@@ -122,8 +125,10 @@ void Auctioneer::end_call(InstrumentId instrument_id) {
 void Auctioneer::refresh_instrument(InstrumentId instrument_id) {
   statuses_.refresh_status(instrument_id);
   update_halted_cross(instrument_id);
-  if (statuses_.get_status(instrument_id).phase == TradingPhase::kCall) {
-    calls_.try_emplace(instrument_id);  // A call of an earlier generation has only its status.
+  if (const InstrumentStatus status = statuses_.get_status(instrument_id);
+      status.phase == TradingPhase::kCall) {
+    // A call of an earlier generation has only its status.
+    calls_.try_emplace(instrument_id, Call{.duration = status.call_seconds * 1s});
     book_.start_count(instrument_id);
     schedule_call(instrument_id);
     update_timer();
@@ -140,9 +145,7 @@ void Auctioneer::close_day() {
 
 void Auctioneer::close_instrument(InstrumentId instrument_id) {
   InstrumentStatus status = statuses_.get_status(instrument_id);
-  status.phase = TradingPhase::kClosed;
-  status.cross = CrossType::kNone;
-  status.is_volatility_call = false;
+  status.leave_call(TradingPhase::kClosed);
   statuses_.set_status(status);
   if (const auto call = calls_.extract(instrument_id)) {
     schedule_.erase({call.mapped().due_time, instrument_id});
@@ -269,7 +272,8 @@ void Auctioneer::schedule_call(InstrumentId instrument_id) {
     call.end_time = WallTime::max();
     return set_due_time(instrument_id, WallTime::max());
   }
-  if (call.duration > Duration{} && call.end_time == WallTime::max()) {
+  // The genesis has no time, so its calls start with their first imbalance message.
+  if (call.duration > Duration{} && call.end_time == WallTime::max() && time_.wall != WallTime{}) {
     call.end_time = time_.wall + call.duration + compute_call_extension(call.duration, time_.log);
     min_cross_time_ = std::min(min_cross_time_, call.end_time);
   }
@@ -388,13 +392,12 @@ void Auctioneer::complete_cross(InstrumentId instrument_id) {
                        .price = to_underlying(call.price),
                        .match_number = call.quantity > 0 ? to_underlying(last_match_number) : 0,
                        .cross_type = ouch::get_cross_code(status.cross)});
-  status.phase = TradingPhase::kContinuous;
-  if (std::exchange(status.cross, CrossType::kNone) == CrossType::kClosing) {
-    status.phase = TradingPhase::kClosed;
+  const bool is_close = status.cross == CrossType::kClosing;
+  status.leave_call(is_close ? TradingPhase::kClosed : TradingPhase::kContinuous);
+  if (is_close) {
     status.closing_price = call.price;
     status.closing_day = market_.get_day_number();
   }
-  status.is_volatility_call = false;
   status.auction_quantity = call.quantity;
   status.auction_price = call.price;
   ++status.auction_count;

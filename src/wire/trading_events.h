@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -66,7 +67,8 @@ struct InstrumentStatus {
   CrossType cross{};       // Of kCall and kCrossing.
   Flag is_halted = false;  // By its own halt or the market's.
   Flag is_volatility_call = false;
-  std::array<std::uint8_t, 2> padding{};
+  /// The duration of a call that ends by itself, for a new generation. Requires kRelease041.
+  std::uint16_t call_seconds = 0;
   // The result of the newest auction. Without a match, the price is the reference price.
   std::uint64_t auction_quantity = 0;
   Price auction_price{};
@@ -76,6 +78,18 @@ struct InstrumentStatus {
   std::uint32_t auction_count = 0;  // In this generation.
 
   bool operator==(const InstrumentStatus&) const = default;
+
+  /// Rounds up to seconds, and down to the 18 hours that fit.
+  void set_call_duration(std::uint32_t duration_ms) {
+    call_seconds =
+        static_cast<std::uint16_t>(std::min<std::uint32_t>((duration_ms + 999) / 1000, UINT16_MAX));
+  }
+  void leave_call(TradingPhase next_phase) {
+    phase = next_phase;
+    cross = CrossType::kNone;
+    is_volatility_call = false;
+    call_seconds = 0;
+  }
 };
 
 }  // namespace kestrel

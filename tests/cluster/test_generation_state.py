@@ -167,17 +167,37 @@ def test_upgrade_from_0_3_1_keeps_the_last_price(stored_cluster):  # noqa: F811
         pytest.fail(f"the closing price is {closing_price}, not that of the last trade")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/timed_call_never_ends_in_new_generation.md")
-def test_volatility_call_ends_or_stays_one_in_a_new_generation(start_exchange):
+@pytest.mark.parametrize("is_volatility_call", [False, True])
+def test_timed_call_ends_by_itself_in_a_new_generation(start_exchange, is_volatility_call):
+    def fetch_status():
+        return desk.fetch_json("instrument status", SYMBOLS[0])
+
     cluster = start_exchange()
     desk = RiskDesk(cluster)
-    desk.apply_action("market set-rules --volatility-bps 100")
-    for account_id, side in (10, "B"), (11, "S"):
-        open_session(cluster, account_id).enter_order(1, side=side, price=HIGH_PRICE)
-    wait_until(lambda: desk.fetch_json("instrument status", SYMBOLS[0])["volatility_call"])
+    if is_volatility_call:
+        desk.apply_action("market set-rules --volatility-bps 100 --volatility-call-ms 5000")
+        for account_id, side in (10, "B"), (11, "S"):
+            open_session(cluster, account_id).enter_order(1, side=side, price=HIGH_PRICE)
+        wait_until(lambda: fetch_status()["volatility_call"])
+    else:
+        desk.run_command("instrument call --duration-ms 5000", SYMBOLS[0])
+    desk.run_command("instrument call", SYMBOLS[1])
+    desk.run_command("market halt")  # It suspends the calls.
+    for _ in range(2):
+        cluster.run_command("down")
+        start_new_generation(cluster)
+    status = fetch_status()
+    assert (status["phase"], status["volatility_call"]) == ("call", is_volatility_call)
+    desk.run_command("market resume")
+    wait_until(lambda: fetch_status()["phase"] == "continuous", "the end of the call")
+    assert desk.fetch_json("instrument status", SYMBOLS[1])["phase"] == "call"
+
+
+def test_running_call_of_a_genesis_lasts_its_duration(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.run_command("instrument call --duration-ms 3600000", SYMBOLS[0])
     cluster.run_command("down")
     start_new_generation(cluster)
-    status = desk.fetch_json("instrument status", SYMBOLS[0])
-    if status["phase"] == "call" and not status["volatility_call"]:
-        pytest.fail("the volatility call has become one that only an operator can end")
+    open_session(cluster).enter_order(1)  # The engine has had its first timer.
+    assert desk.fetch_json("instrument status", SYMBOLS[0])["phase"] == "call"
