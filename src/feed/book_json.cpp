@@ -72,6 +72,22 @@ Json describe_trade(const BookTrade& trade) {
           {"match_number", fmt::format("{}", trade.match_number)}};
 }
 
+/// An auction's row names the breaks that may be of its matches, for the admin node to subtract.
+Json describe_trades(const BookInstrument& instrument) {
+  const std::set<MatchNumber>& breaks = instrument.unmatched_breaks;
+  Json rows = Json::array();
+  for (auto trade = instrument.trades.begin(); trade != instrument.trades.end(); ++trade) {
+    Json& row = rows.emplace_back(describe_trade(*trade));
+    const auto previous = std::next(trade);
+    for (auto entry = breaks.upper_bound(
+             previous == instrument.trades.end() ? MatchNumber{} : previous->match_number);
+         trade->is_auction && entry != breaks.end() && *entry <= trade->match_number; ++entry) {
+      row["broken_matches"].push_back(*entry);
+    }
+  }
+  return rows;
+}
+
 /// Adds `name` and `name`_quantity, from the first of `rows`.
 void add_quote(Json& object, const std::string& name, const Json& rows) {
   object[name] = rows.empty() ? Json() : rows[0]["price"];
@@ -94,6 +110,10 @@ Json describe_prices(const MarketBook& book) {
       add_quote(row, "last",
                 instrument.trades.empty() ? Json::array()
                                           : Json::array({describe_trade(instrument.trades[0])}));
+      if (!instrument.trades.empty() && instrument.trades[0].is_auction &&
+          !instrument.unmatched_breaks.empty()) {
+        row["trades"] = describe_trades(instrument);
+      }
       rows.push_back(std::move(row));
     }
   }
@@ -112,8 +132,7 @@ Json describe_depth(const MarketBook& book, const BookInstrument& instrument,
   Json result = describe_instrument(book, instrument);
   result["bids"] = bids.describe_levels("bid");
   result["offers"] = offers.describe_levels("offer");
-  result["trades"] = Json::array();
-  std::ranges::transform(instrument.trades, std::back_inserter(result["trades"]), describe_trade);
+  result["trades"] = describe_trades(instrument);
   return result;
 }
 

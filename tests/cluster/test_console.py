@@ -7,7 +7,7 @@ import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from kestrel_client import BrokenTrade, Canceled, RejectReason
+from kestrel_client import BrokenTrade, Canceled, Executed, RejectReason
 from support.browser import start_browser
 from support.cluster import kill_nodes
 from support.recovery import start_new_generation
@@ -854,3 +854,20 @@ def test_numeric_name_padded_filter_and_delisted_selection(desk, console):
     wait_for_value(lambda: console.read_text("#connection-error"), "")
     console.find_element("#instrument-filter").send_keys(" sym002 ")
     console.wait_for_text("#instrument-count", "^1 of 7$")
+
+
+def test_broken_trade_is_marked(cluster, console):
+    desk, seller = RiskDesk(cluster), open_session(cluster, 42, 1)
+    buyer = open_session(cluster, 41)
+    desk.run_command("instrument call SYM000")
+    for quantity in 3, 2:
+        buyer.enter_order(quantity)
+    seller.enter_order(5, side="S")
+    desk.run_command("instrument uncross SYM000")
+    match_number = buyer.expect_report(Executed).match_number
+    desk.run_command("trades break", match_number, "--reason=error")
+    console.browser.execute_script("location.hash = 'market'")
+    console.wait_for_text("#recent-trades", r"\s2\s+\d+, partly broken")
+    console.open_account(41)
+    console.wait_for_text("#account-events", f"match {match_number}, broken")
+    assert console.read_text("#account-events").count(", broken") == 1

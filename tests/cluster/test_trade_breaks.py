@@ -343,18 +343,28 @@ def test_break_frees_the_retained_credit_of_a_gross_account(cluster, desk):
 
 
 def test_break_of_one_match_keeps_its_auction_in_the_prices(cluster, desk):
+    def fetch_last_trade():
+        row = desk.fetch_json("market prices")["prices"][0]
+        return row["last"], row["last_quantity"]
+
     buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
     desk.apply_action("instrument call", SYMBOLS[0])
     for quantity in [1000, 1]:
         buyer.enter_order(quantity)
     seller.enter_order(1001, side="S")
     desk.apply_action("instrument uncross", SYMBOLS[0])
-    buyer.expect_report(Executed)
+    first_match_number = buyer.expect_report(Executed).match_number
     break_trade(desk, buyer.expect_report(Executed).match_number)
     buyer.expect_report(BrokenTrade)
     buyer.enter_order(7)  # The feed has it after the break.
     wait_for_value(lambda: len(desk.fetch_json("market depth", SYMBOLS[0])["bids"]), 1)
-    assert len(desk.fetch_json("market depth", SYMBOLS[0])["trades"]) == 1
+    [trade] = desk.fetch_json("market depth", SYMBOLS[0])["trades"]
+    assert (trade["quantity"], trade["broken_quantity"]) == (1000, 1)
+    assert "1000" in desk.run_command("market depth", SYMBOLS[0]).stdout
+    assert fetch_last_trade() == ("100.0000", 1000)
+    break_trade(desk, first_match_number)
+    wait_for_value(lambda: desk.fetch_json("market depth", SYMBOLS[0])["trades"], [])
+    assert fetch_last_trade() == (None, None)
 
 
 @pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError, strict=True)

@@ -132,6 +132,8 @@ bool MarketBook::apply(const itch::CrossTrade& message) {
         std::ranges::find(trades, MatchNumber{+message.match_number}, &BookTrade::match_number);
     if (trade != trades.end() && !trade->is_auction) {
       trades.erase(trade);
+    } else {
+      instrument->unmatched_breaks.insert(MatchNumber{+message.match_number});
     }
   }
   return true;

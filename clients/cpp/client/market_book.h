@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <map>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -37,6 +38,7 @@ struct BookInstrument {
   std::map<Price, BookLevel, std::greater<>> bids;  // The best first.
   std::map<Price, BookLevel> offers;
   boost::circular_buffer<BookTrade> trades;  // The newest first. A snapshot has none.
+  std::set<MatchNumber> unmatched_breaks;    // They removed no trade, so an auction may have them.
 };
 
 /// The displayed orders of one engine's instruments, as its ITCH messages describe them.

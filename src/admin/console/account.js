@@ -203,18 +203,22 @@ function renderRejects({rejects, unavailable_gateways: gatewayNames}) {
     makeTable(["UTC", "Order", "Symbol", "Side", ">Quantity", ">Price", "Reason"], rows, "No recent rejects"));
 }
 
-function formatEventDetails({type, details}) {
-  if (type === "trade_report") {
-    const {side, quantity, symbol, price, time} = details;
-    return `${time.slice(11, 23)} ${side} ${formatCount(quantity)} ${symbol} at ${formatAmount(price)}`;
+function formatEventDetails({type, details}, brokenMatches) {
+  if (type === "trade_report" || type === "trade_broken") {
+    const {side, quantity, symbol, price, time, match_number: matchNumber} = details;
+    const mark = type === "trade_report" && brokenMatches.has(matchNumber) ? ", broken" : "";
+    return `${time.slice(11, 23)} ${side} ${formatCount(quantity)} ${symbol} at ${formatAmount(price)}, ` +
+      `match ${matchNumber}${mark}`;
   }
   return Object.entries(details).filter(([name, value]) => value !== null && name !== "request_key")
     .map(([name, value]) => `${name.replaceAll("_", " ")} ${value}`).join(", ");
 }
 
 function renderAccountEvents({events}) {
-  const rows = events.map(
-    (event) => [event.sequence, event.type.replaceAll("_", " "), makeText(formatEventDetails(event), "wrap")]);
+  const brokenMatches = new Set(
+    events.filter(({type}) => type === "trade_broken").map(({details}) => details.match_number));
+  const rows = events.map((event) =>
+    [event.sequence, event.type.replaceAll("_", " "), makeText(formatEventDetails(event, brokenMatches), "wrap")]);
   renderInto("account-events", makeTable(["Sequence", "Event", "Details"], rows, "No events"));
 }
 

@@ -34,7 +34,8 @@ function renderDepth({symbol, state, bids, offers, trades}) {
   renderInto("depth", makeTable([">Bid orders", ">Bid size", ">Bid", ">Offer", ">Offer size", ">Offer orders"],
     levelRows, "No open orders"));
   const tradeRows = trades.slice(0, TRADE_ROW_COUNT).map((trade, index) =>
-    [trade.time.slice(0, 12), tradePrices[index], formatCount(trade.quantity), trade.match_number]);
+    [trade.time.slice(0, 12), tradePrices[index], formatCount(trade.quantity),
+      "broken_quantity" in trade ? makeText(`${trade.match_number}, partly broken`, "warning wrap") : trade.match_number]);
   renderInto("recent-trades", makeTable(["UTC", ">Price", ">Size", ">Match"], tradeRows, "No recent trades"));
 }
 

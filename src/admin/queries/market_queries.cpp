@@ -4,6 +4,7 @@
 
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
+#include "admin/queries/auction_breaks.h"
 #include "io/http_client.h"
 #include "wire/feed_packets.h"
 #include "wire/feed_routes.h"
@@ -219,6 +220,16 @@ ApiResult<Json> list_prices(Call& call) {
       prices.push_back(entry.second);
     }
   }
+  AuctionBreaks breaks{call};
+  for (Json& row : result["prices"]) {
+    if (row.contains("trades")) {
+      Json trades = std::move(row["trades"]);
+      row.erase("trades");
+      breaks.correct_trades(trades, /*max_count=*/1);
+      row["last"] = trades.empty() ? Json() : trades[0]["price"];
+      row["last_quantity"] = trades.empty() ? Json() : trades[0]["quantity"];
+    }
+  }
   if (!unavailable_engines.empty()) {
     result["unavailable_engines"] = unavailable_engines;
   }
@@ -248,6 +259,7 @@ ApiResult<Json> show_depth(Call& call) {
   if (!depth.is_object()) {
     return make_unavailable_error(to_underlying(*engine_id));
   }
+  AuctionBreaks{call}.correct_trades(depth["trades"]);
   return depth;
 }
 
