@@ -7,6 +7,7 @@
 #include "config/reference_csv.h"
 #include "core/decimal.h"
 #include "core/node_id.h"
+#include "stream/account_ledger.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel {
@@ -202,6 +203,8 @@ Json describe_engine_set(const EngineSetChange& change) {
                                ? Json()
                                : Json(format_engine_set(change.next_engines))}};
 }
+
+Json describe_sum(Money sum) { return sum < kMaxFilled ? Json(format_money(sum)) : Json(); }
 
 Json describe_break_order(const BreakOrder& order) {
   return {{"match_number", std::to_string(to_underlying(order.match_number))},

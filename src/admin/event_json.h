@@ -38,6 +38,8 @@ inline constexpr std::array<std::string_view, 3> kOperatorRoleNames{"viewer", "r
 [[nodiscard]] Json describe_limits(const AccountLimits& limits);
 [[nodiscard]] Json describe_position_limit(const PositionLimit& limit);
 [[nodiscard]] Json describe_engine_set(const EngineSetChange& change);
+/// Returns null if `sum` has saturated at kMaxFilled.
+[[nodiscard]] Json describe_sum(Money sum);
 [[nodiscard]] Json describe_break_order(const BreakOrder& order);
 [[nodiscard]] Json describe_firm(const Firm& firm);
 [[nodiscard]] Json describe_operator(const Operator& entry);

@@ -43,7 +43,7 @@ Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy
         {{"account_id", row.ledger->account_id},
          {"balance", format_money(row.balance)},
          {"reserved", row.reserved ? Json(format_money(*row.reserved)) : Json()},
-         {"filled", format_money(row.filled)},
+         {"filled", describe_sum(row.filled)},
          {"used_percent",
           row.reserved ? Json(fmt::format("{:.2f}", 100 * compute_utilization(row))) : Json()},
          {"killed", row.ledger->is_kill_confirmed()},

@@ -18,7 +18,7 @@ Json describe_view(const GatewayView& view) {
           {"state", view.header.has_stream_gap ? "stream_gap" : "active"},
           {"balance", format_money(exposure.balance)},
           {"reserved", format_money(exposure.reserved)},
-          {"filled", format_money(exposure.filled)},
+          {"filled", describe_sum(exposure.filled)},
           {"available", format_money(exposure.balance -
                                      std::max(exposure.buy_exposure, exposure.sell_exposure))},
           {"open_order_count", exposure.open_order_count},
@@ -139,7 +139,7 @@ ApiResult<Json> show_account(Call& call) {
   Json result{{"account_id", ledger.account_id},
               {"sequence", std::max(view_sequence, snapshot->sequence)},
               {"balance", format_money(balance)},
-              {"filled", format_money(filled)},
+              {"filled", describe_sum(filled)},
               {"reserved", reserved ? Json(format_money(*reserved)) : Json()},
               {"available", reserved ? Json(format_money(balance - usage.get_use())) : Json()},
               {"mode", get_mode_name(ledger.limits.exposure_mode)},
@@ -197,7 +197,7 @@ ApiResult<Json> show_balance(Call& call) {
   return Json{{"account_id", ledger.account_id},
               {"sequence", sequence},
               {"balance", format_money(amounts->balance)},
-              {"filled", format_money(amounts->filled)}};
+              {"filled", describe_sum(amounts->filled)}};
 }
 
 ApiResult<Json> show_positions(Call& call) {

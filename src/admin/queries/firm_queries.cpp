@@ -25,9 +25,9 @@ Json describe_totals(const FirmTotals& totals) {
   Json result = describe_firm(firm);
   result.update(Json{
       {"account_count", totals.account_count},
-      {"credit", format_money(totals.credit)},
+      {"credit", describe_sum(totals.credit)},
       {"available_credit", has_limit ? Json(format_money(firm.limit - totals.credit)) : Json()},
-      {"used", totals.is_use_known ? Json(format_money(totals.use)) : Json()},
+      {"used", totals.is_use_known ? describe_sum(totals.use) : Json()},
       {"warning", has_limit && firm.is_near_limit(totals.use, firm.limit)},
       {"account_warning_count", totals.warning_count}});
   return result;

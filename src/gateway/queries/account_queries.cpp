@@ -69,7 +69,9 @@ void add_balance(const Account& account, ouch::AccountQueryResponse& response) {
   if (response.reserved) {
     const AccountLedger& ledger = account.get_ledger();
     response.balance = ledger.balance;
-    response.filled = ledger.filled;
+    if (ledger.filled < kMaxFilled) {
+      response.filled = ledger.filled;
+    }
     if (ledger.is_net()) {
       response.buy_exposure = account.get_risk().get_exposure(true);
       response.sell_exposure = account.get_risk().get_exposure(false);
