@@ -7,6 +7,7 @@
 #include "cluster/stored_replica.h"
 #include "migrate/conversion.h"
 #include "recovery/next_genesis.h"
+#include "recovery/state_carryover.h"  // Its checks need a translation unit.
 #include "replication/log_replay.h"
 #include "sequencer/replayed_sequencer.h"
 #include "storage/posix_disk.h"

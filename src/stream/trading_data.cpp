@@ -41,6 +41,7 @@ void TradingData::append_genesis_events(std::span<const Instrument> instruments,
     InstrumentStatus status = get_status(instrument.id);
     status.phase = status.phase == TradingPhase::kCrossing ? TradingPhase::kCall : status.phase;
     status.is_halted = is_market_halted_ || instrument.is_halted;
+    status.call_seconds = status.phase == TradingPhase::kCall ? status.call_seconds : 0;
     status.is_volatility_call = status.is_volatility_call && status.call_seconds != 0;
     if (status != InstrumentStatus{instrument.id}) {
       add_event(EventType::kInstrumentStatus, status);
