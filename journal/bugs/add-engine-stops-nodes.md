@@ -1,13 +1,17 @@
-# add-engine-stops-nodes: A node that was not restarted after `add-engine` stops at the next `day start`
+# A node that was not restarted after `add-engine` stops at the next `day start`
 
-Status: open
+Status: fixed
 
 Found by: the project's records.
 
 Symptom: The gateway or sequencer replica exits, and names the engine counts.
 
-Cause: The open takes the engine count from the admin node's config alone.
+Cause: The open took the engine count from the admin node's config alone.
 
-Fix: Not attempted. The sequencer would have to poll every node for its count, as it does for a rule version.
+Fix: Before an open that adds an engine, the admin node reads each node's metric `configured_engines`. It refuses with `restart_required`, and names
+the gateways and sequencer replicas that have fewer.
 
-Test: `test_day_does_not_start_while_a_gateway_lacks_an_added_engine`, which is expected to fail.
+Test: `test_day_does_not_start_while_a_gateway_lacks_an_added_engine`.
+
+Cost: Such an open waits up to 500 ms for a node that does not answer. That node, or one of 0.4.0, is not checked, and still stops if it lacks the
+engine: a node that is down must not block the day.

@@ -251,9 +251,10 @@ def test_new_generation_refuses_a_config_without_an_engine_of_the_market(cluster
     cluster.start_nodes()
 
 
-@mark_open_bug("add-engine-stops-nodes: the open does not ask the nodes for their engine counts")
 def test_day_does_not_start_while_a_gateway_lacks_an_added_engine(cluster, desk):
     add_engine(cluster, skipped_node_name="gateway-1")
     desk.end_day()
-    status, _ = post_action(cluster.nodes["admin-0"], "day start", {"day_number": 2})
-    fail_unless_equal(status, 409)
+    assert "restart gateway-1 with" in desk.expect_refusal("restart_required",
+                                                           "day start --day-number 2")
+    cluster.run_command("restart", "gateway-1")
+    desk.start_day()

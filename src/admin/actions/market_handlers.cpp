@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <boost/algorithm/string/join.hpp>
@@ -6,6 +7,7 @@
 
 #include "admin/actions/import_file.h"
 #include "admin/api/handlers.h"
+#include "admin/queries/node_rows.h"
 #include "config/reference_csv.h"
 #include "core/decimal.h"
 
@@ -86,6 +88,36 @@ ApiError explain_phase_refusal(Call& call, const ApiError& error, MarketPhase ph
     });
   }
   return cause.empty() ? error : ApiError{error.kind, cause};
+}
+
+/// A gateway or a sequencer replica stops at an open that adds an engine which it lacks. One that
+/// is down reads the config when it starts.
+ApiResult<> check_added_engines(Call& call, std::uint32_t day_number) {
+  constexpr ErrorKind kRestartRequired{409, "restart_required"};
+  const std::size_t engine_count = get_engine_count(call);
+  if (engine_count <= call.get_cluster().get_genesis().engine_count) {
+    return {};
+  }
+  MarketState market;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data(
+      [&](const ReferenceData& data) { market = data.get_market_state(); }));
+  if (engine_count <= market.engine_count || day_number != market.day_number + 1) {
+    return {};
+  }
+  std::vector<std::string> names;
+  for (const Json& node : fetch_node_rows(call, /*has_metrics=*/true)) {
+    if ((node["role"] == get_role_name(Role::kGateway) ||
+         node["role"] == get_role_name(Role::kSequencer)) &&
+        node.value("/metrics/configured_engines"_json_pointer, engine_count) < engine_count) {
+      names.push_back(node["name"]);
+    }
+  }
+  if (!names.empty()) {
+    return make_api_error(kRestartRequired,
+                          "day {} would have {} engines; first restart {} with the current config",
+                          day_number, engine_count, fmt::join(names, ", "));
+  }
+  return {};
 }
 
 /// A symbol can contain an equals sign.
@@ -276,6 +308,7 @@ ApiResult<Json> start_day(Call& call) {
     return make_api_error(kInvalidArgument,
                           "expected day_number (--day-number N), which names the day to start");
   }
+  KESTREL_RETURN_IF_ERROR(check_added_engines(call, *day_number));
   return submit_phase(call, MarketPhase::kOpen, day_number, fmt::format("day {}", *day_number));
 }
 

@@ -4,6 +4,7 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "admin/audit/audit_mirror.h"
+#include "admin/queries/node_rows.h"
 #include "io/http_client.h"
 
 namespace kestrel::admin {
@@ -79,8 +80,7 @@ ApiResult<Json> list_audit_records(Call& call) {
   return result;
 }
 
-ApiResult<Json> list_nodes(Call& call) {
-  const bool has_metrics = call.find_value<bool>("metrics").value_or(false);
+Json fetch_node_rows(const Call& call, bool has_metrics) {
   const auto deployment = call.get_cluster().load_current_deployment();
   // In parallel, so that any number of unresponsive nodes costs one timeout.
   std::vector<std::future<Json>> rows;
@@ -93,7 +93,11 @@ ApiResult<Json> list_nodes(Call& call) {
   for (std::future<Json>& row : rows) {
     nodes.push_back(row.get());
   }
-  return Json{{"nodes", std::move(nodes)}};
+  return nodes;
+}
+
+ApiResult<Json> list_nodes(Call& call) {
+  return Json{{"nodes", fetch_node_rows(call, call.find_value<bool>("metrics").value_or(false))}};
 }
 
 }  // namespace kestrel::admin
