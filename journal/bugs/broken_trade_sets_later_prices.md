@@ -1,15 +1,22 @@
 # A broken trade sets the reopening price, the official close and the next day's band
 
-Status: open. No fix was tried. The manual says that a break changes no price.
+Status: fixed under rule version 4.
 
 Found by: a model tester.
 
-Symptom: After the break of an erroneous trade at 90, a close without a match is at 90, and not at the last valid trade of 100. A band that
-excludes 90 avoids that.
+Symptom: After the break of an erroneous trade at 90, a close without a match is at 90, and not at the last valid trade of 100.
 
-Cause: An engine keeps only each instrument's last price, so it has nothing to return to.
+Cause: An engine and the sequencer kept only each instrument's last price, so they had nothing to return to.
 
-Fix: The break's command needs the newest unbroken trade of the instrument, which only the journal has, and the engine must adopt it only if
-nothing has traded since. The sequencer's last prices need the same change.
+Fix: A break's request names the instrument's previous trade, from the journal. That is a fixed fact, so concurrent breaks need no retry. The
+sequencer keeps each instrument's newest match number, follows these links past the broken matches, and publishes `last_price_set`. The engine
+adopts the price unless it has traded since the break, and renews its volatility anchor. The genesis has the match numbers.
 
-Test: `test_broken_trade_sets_no_closing_price`, expected to fail.
+Two designs lost by argument. A ring of recent prices at the engine fails for a sweep through more levels than it has. The newest unbroken trade as
+of the request is stale once another break overtakes it.
+
+Test: tests/cluster/test_prices_after_breaks.py. The simulator's breaks name their predecessors, and its model follows the new price.
+
+Cost: One store for each trade at the sequencer, and none at the engine. A break reads the journal back to the previous trade. A closing price or a
+band that preceded the break stays. A trade from before the activation keeps its price. If the previous trade is trimmed, or a break of an earlier
+generation's first trade would lead to a still earlier generation, the price returns to the previous day's.

@@ -76,6 +76,9 @@ struct BodyDescriber {
   Json operator()(const TradeReport& body) const { return describe_report(body); }
   Json operator()(const TradeBreak& body) const { return describe_break(body); }
   Json operator()(const BreakOrder& body) const { return describe_break_order(body); }
+  Json operator()(const LastPriceChange& body) const {
+    return {{"instrument_id", body.scope.instrument_id}, {"price", format_price(body.price)}};
+  }
   Json operator()(const EpochChange& /*body*/) const { return describe_epoch_change(event); }
   Json operator()(const Transfer& /*body*/) const { return describe_transfer(event); }
   Json operator()(const AccountLimits& body) const { return describe_limits(body); }

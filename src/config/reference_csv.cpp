@@ -308,8 +308,8 @@ Result<> read_bands(const CsvRow& row, Price reference_price, Instrument& instru
   return {};
 }
 
-Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::size_t engine_count,
-                                   std::size_t engine_limit) {
+Result<InstrumentListing> read_instrument(const CsvRow& row, std::size_t index,
+                                          std::size_t engine_count, std::size_t engine_limit) {
   const auto symbol = read_symbol(row);
   KESTREL_RETURN_IF_ERROR(symbol);
   if (index == to_underlying(kNoInstrument)) {
@@ -333,7 +333,7 @@ Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::si
   const auto is_halted = row.parse_flag(kHalted);
   KESTREL_RETURN_IF_ERROR(is_halted);
   instrument.is_halted = *is_halted;
-  return instrument;
+  return InstrumentListing{instrument, reference_price};
 }
 
 }  // namespace
@@ -390,10 +390,11 @@ Result<std::vector<AccountRow>> load_account_rows(const CsvSource& source, bool 
   return accounts;
 }
 
-Result<std::vector<Instrument>> load_instruments(const CsvSource& source, std::size_t engine_count,
-                                                 const CsvRowHandler& on_valid_row,
-                                                 std::optional<std::size_t> engine_limit) {
-  std::vector<Instrument> instruments;
+Result<std::vector<InstrumentListing>> load_instruments(const CsvSource& source,
+                                                        std::size_t engine_count,
+                                                        const CsvRowHandler& on_valid_row,
+                                                        std::optional<std::size_t> engine_limit) {
+  std::vector<InstrumentListing> instruments;
   RowNumbers<Symbol> rows_by_symbol;
   const auto read_row = [&](const CsvRow& row) -> Result<> {
     const auto instrument =

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "config/csv_reader.h"
-#include "core/reference_data.h"
+#include "core/instrument_listing.h"
 #include "core/result.h"
 
 namespace kestrel {
@@ -53,7 +53,7 @@ struct AccountRow {
 /// Reads instruments.csv. Ids follow file order; rows without an engine are assigned round-robin.
 /// A row can name an engine below `engine_limit`, which defaults to `engine_count`. The error
 /// has a line for each invalid row.
-[[nodiscard]] Result<std::vector<Instrument>> load_instruments(
+[[nodiscard]] Result<std::vector<InstrumentListing>> load_instruments(
     const CsvSource& source, std::size_t engine_count, const CsvRowHandler& on_valid_row = {},
     std::optional<std::size_t> engine_limit = {});
 

@@ -59,6 +59,7 @@ enum class SectionTag : std::uint32_t {
   kEngineSets = 161,          // Of the sequencer.
   kEarlierPrices = 162,       // Of the sequencer.
   kEarlierRuns = 165,         // Of the sequencer.
+  kLastMatches = 163,         // Of the sequencer.
   kPendingBands = 123,        // Of the sequencer.
   kScanBudgets = 171,         // Of an engine.
 };
@@ -82,6 +83,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kSequencedPrices:
     case SectionTag::kEngineSets:
     case SectionTag::kEarlierPrices:
+    case SectionTag::kLastMatches:
     case SectionTag::kPendingBands:
     case SectionTag::kScanBudgets:
     case SectionTag::kFeed:

@@ -1,5 +1,7 @@
 #include "engine/engine.h"
 
+#include "core/instrument_listing.h"
+
 #include <algorithm>
 
 #include "core/checkpoint_section.h"
@@ -739,7 +741,11 @@ inline bool Engine::is_id_available(const Origin& origin, OrderId order_id) cons
 void Engine::apply_event(const StreamEvent& event) {
   switch (event.type) {
     case EventType::kInstrumentChanged:
-      if (const auto instrument = event.get_body<Instrument>(); instrument.tick_size != Price{}) {
+      if (const auto instrument = event.get_body<InstrumentListing>();
+          instrument.tick_size != Price{}) {
+        if (instrument.reference_price != Price{}) {
+          last_trades_.adopt_price(instrument.id, instrument.reference_price);
+        }
         if (changes_band(instrument)) {
           auctioneer_.finish_crosses({instrument.symbol, instrument.id});
         }
@@ -769,6 +775,12 @@ void Engine::apply_event(const StreamEvent& event) {
       return apply_control(event.account_id, event.sequence);
     case EventType::kBreakOrdered:
       return break_trade(event.get_body<BreakOrder>());
+    case EventType::kLastPriceSet:
+      if (const auto change = event.get_body<LastPriceChange>();
+          last_trades_.apply_change(change)) {
+        statuses_.clear_anchor(change.scope.instrument_id);
+      }
+      return;
     case EventType::kTradeBroken:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
@@ -815,6 +827,9 @@ void Engine::break_trade(const BreakOrder& order) {
   get_account_index(order.buyer.account_id);  // A match of an earlier generation has not added it.
   get_account_index(order.seller.account_id);
   breaker_.break_trade(order, command_time_.wall);
+  if (rule_version_ >= RuleVersion::kRelease041) {
+    last_trades_.mark_break(order.instrument_id);
+  }
 }
 
 void Engine::report_usage(const StreamEvent& event) {

@@ -66,6 +66,12 @@ class StatusTable {
   [[nodiscard]] Price get_reference_price(InstrumentId instrument_id) const;
   /// Returns the prices at which continuous trading may match at `time`, and renews its anchor.
   [[nodiscard]] PriceRange update_volatility_band(InstrumentId instrument_id, WallTime time);
+  /// Makes the next update_volatility_band renew the anchor.
+  void clear_anchor(InstrumentId instrument_id) {
+    if (to_underlying(instrument_id) < entries_.size()) {
+      entries_[to_underlying(instrument_id)].anchor_price = {};
+    }
+  }
   /// Returns the middle of the volatility band, which update_volatility_band has set.
   [[nodiscard]] Price get_anchor_price(InstrumentId instrument_id) const {
     return entries_.at(to_underlying(instrument_id)).anchor_price;

@@ -9,7 +9,7 @@
 namespace kestrel {
 
 /// Reverses a match of this engine in both accounts' counters, and tells their owners, the feed and
-/// the sequencer. No order and no price changes.
+/// the sequencer. No order changes.
 class TradeBreaker {
  public:
   TradeBreaker(EngineAccountTable& accounts, Matcher& matcher, ResponseWriter& responses,

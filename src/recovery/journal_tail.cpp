@@ -72,6 +72,7 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kAccountBound:
     case kBalanceSet:
     case kCreditRetained:
+    case kLastPriceSet:
     case kFirmAssigned:
     case kAccountClosed:
       break;
@@ -86,7 +87,7 @@ bool is_requested(const StreamEvent& event) {
   return event.type != kTradeReport && event.type != kEpochGranted &&
          event.type != kKillConfirmed && event.type != kCreditRetained &&
          event.type != kInstrumentStatus && event.type != kBreakOrdered &&
-         !is_firm_action(event, FirmAction::kConfirmKill);
+         event.type != kLastPriceSet && !is_firm_action(event, FirmAction::kConfirmKill);
 }
 
 /// For a transfer, and for an audit record without a hash. Exact for an action whose event has all

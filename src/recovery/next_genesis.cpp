@@ -19,10 +19,10 @@ InstrumentStatus apply_action(InstrumentStatus status, const TradingAction& acti
       status.cross = action.cross != CrossType::kNone ? action.cross : default_cross;
     }
     status.phase = kCall;
+    status.is_volatility_call = false;
+    status.set_call_duration(action.duration_ms);
   } else if (is_uncross && (status.phase == kCall || status.phase == kCrossing)) {
-    status.phase = std::exchange(status.cross, CrossType::kNone) == CrossType::kClosing
-                       ? kClosed
-                       : kContinuous;
+    status.leave_call(status.cross == CrossType::kClosing ? kClosed : kContinuous);
   }
   return status;
 }
@@ -33,8 +33,7 @@ InstrumentStatus apply_market_change(InstrumentStatus status, bool is_open) {
   if (is_open && status.phase == kClosed) {
     status.phase = kContinuous;
   } else if (!is_open && (status.phase == kCall || status.phase == kCrossing)) {
-    status.phase = kClosed;
-    status.cross = CrossType::kNone;
+    status.leave_call(kClosed);
   }
   return status;
 }
@@ -71,12 +70,18 @@ InstrumentStatus complete_commands(const Instrument& instrument, const ExchangeS
 }
 
 TradingData derive_trading_data(const ExchangeState& state,
-                                std::span<const UnconfirmedCommand> commands, bool is_restore) {
+                                std::span<const UnconfirmedCommand> commands, bool is_restore,
+                                bool has_041_rules) {
   TradingData data = state.get_reference_data().get_trading_data();
   for (const Instrument& instrument : state.get_reference_data().get_instruments()) {
     if (!instrument.is_delisted()) {
-      data.apply_event(make_event(EventType::kInstrumentStatus, kNoAccount,
-                                  complete_commands(instrument, state, commands)));
+      InstrumentStatus status = complete_commands(instrument, state, commands);
+      if (!has_041_rules) {
+        status.call_seconds = 0;
+      } else if (status.is_volatility_call && status.call_seconds == 0) {  // Of earlier rules.
+        status.set_call_duration(data.get_rule_table().get_rules(instrument.id).volatility_call_ms);
+      }
+      data.apply_event(make_event(EventType::kInstrumentStatus, kNoAccount, status));
     }
   }
   if (is_restore) {
@@ -116,6 +121,20 @@ std::vector<LastTrade> list_last_trades(const ExchangeState& state) {
   return trades;
 }
 
+void append_last_matches(const ExchangeState& state, std::vector<GenesisEvent>& events) {
+  const LastPrices& prices = state.get_last_prices();
+  for (const Instrument& instrument : state.get_reference_data().get_instruments()) {
+    const LastPriceChange change{{instrument.symbol, instrument.id, instrument.engine_id},
+                                 prices.get_price(instrument.id),
+                                 prices.get_matches().get_match(instrument.id),
+                                 /*is_of_today=*/true};
+    if (change.price != Price{}) {
+      const StreamEvent event = make_event(EventType::kLastPriceSet, kNoAccount, change);
+      events.push_back({.type = to_underlying(event.type), .body = event.body});
+    }
+  }
+}
+
 }  // namespace
 
 Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedCommand> commands,
@@ -134,8 +153,9 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
   const bool has_041_rules = genesis.rule_version >= RuleVersion::kRelease041;
   if (has_041_rules) {
     genesis.last_trades = list_last_trades(state);
+    append_last_matches(state, genesis.reference_events);
   }
-  derive_trading_data(state, commands, options.is_restore)
+  derive_trading_data(state, commands, options.is_restore, has_041_rules)
       .append_genesis_events(genesis.instruments, genesis.reference_events);
   data.get_operator_table().append_genesis_events(genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {

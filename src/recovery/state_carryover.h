@@ -38,6 +38,7 @@ struct SectionCarryover {
     case kSequencedPrices:
     case kEarlierPrices:
       return {{tag, kCopied, kCopied, kUnaffected}};
+    case kLastMatches:  // Without the predecessors, which the journal has.
     case kRequestLog:
     case kKillAuditRows:  // To the audit record.
     case kStream:         // To the trade journal.

@@ -7,6 +7,7 @@
 #include "wire/event_definitions.h"
 #include "wire/last_unbinding.h"
 #include "wire/setting_link.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel {
 namespace {
@@ -115,8 +116,49 @@ void AdminActions::commit_withdrawal(CompletedRequest& request, const StreamEven
   }
 }
 
+void AdminActions::link_broken_trade(const BreakOrder& order, PreviousTrade previous) {
+  if (state_.get_rule_version() < RuleVersion::kRelease041) {
+    return;
+  }
+  LastMatches& matches = state_.get_last_prices().get_matches();
+  LastMatches::Match match;
+  if (previous.match_distance != 0) {
+    match = {MatchNumber{to_underlying(order.match_number) - previous.match_distance},
+             previous.price};
+  } else if (get_generation(Sequence{to_underlying(order.match_number)}) ==
+             state_.get_generation()) {
+    match = matches.get_inherited_match(order.instrument_id);
+  }
+  matches.add_break(order.match_number, match);
+}
+
+// The engine adopts the price unless it has traded since its newest break. So it also needs an
+// unchanged one, which overrides what it has adopted for an earlier break.
+void AdminActions::restore_last_price(InstrumentId instrument_id) {
+  const Instrument& instrument = *state_.get_reference_data().find_instrument(instrument_id);
+  const LastPrices& prices = state_.get_last_prices();
+  const auto replacement = prices.get_matches().find_replacement(instrument_id);
+  const LastMatches::Match match = replacement.value_or(LastMatches::Match{
+      prices.get_matches().get_match(instrument_id), prices.get_price(instrument_id)});
+  const bool is_of_today = match.price != Price{};
+  const StreamEvent event =
+      make_event(kLastPriceSet, kNoAccount,
+                 LastPriceChange{{instrument.symbol, instrument.id, instrument.engine_id},
+                                 is_of_today ? match.price
+                                             : state_.get_earlier_prices().get_price(instrument_id),
+                                 match.number,
+                                 is_of_today});
+  if (replacement) {
+    state_.publish_event(event);
+  }
+  commands_.repeat_event(event, select_engines(event));
+}
+
 // Nothing lies between the two events, so a journal's tail has both or is cut before them.
 void AdminActions::commit_break(CompletedRequest& request, const BreakReport& report) {
+  if (state_.get_rule_version() >= RuleVersion::kRelease041) {
+    restore_last_price(report.order.instrument_id);
+  }
   std::array events = report.make_events();
   for (const StreamEvent& event : events) {
     RetainedCredits::retain_break_value(state_, event);

@@ -41,6 +41,8 @@ class AdminActions {
   void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
   /// Publishes both events of the break, and records them in `request`.
   void commit_break(CompletedRequest& request, const BreakReport& report);
+  /// Records which trade sets the last price if the match of `order` would.
+  void link_broken_trade(const BreakOrder& order, PreviousTrade previous);
   /// Prepares one account, instrument or balance for the open of `market`. Returns false, and does
   /// nothing, if `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index, const MarketState& market);
@@ -81,6 +83,7 @@ class AdminActions {
   void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
   void commit_trading_action(CompletedRequest& request, StreamEvent event);
   /// Gives newly added engines the market's halt and rules.
+  void restore_last_price(InstrumentId instrument_id);
   void hand_over_instrument(const Instrument& instrument);
   void send_market_controls(EngineMask engines);
   void record_band_change(const Instrument& instrument);

@@ -578,6 +578,8 @@ void AdminProcessor::begin_break(const StreamEvent& event) {
   CompletedRequest& outcome = active_->outcome;
   outcome.request_date = request_log_.select_storage_date(outcome, get_date(active_->time.wall));
   actions_.commit_event(outcome, event);
+  actions_.link_broken_trade(event.get_body<BreakOrder>(),
+                             PreviousTrade::load_from(active_->batch[0]));
   breaks_.add_pending_break(match_number, outcome);
   commands_.reply_when_applied(active_->peer, outcome, false);
   end_active_request();

@@ -103,6 +103,7 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kMarketChanged:
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
+    case EventType::kLastPriceSet:
     case EventType::kTradingRulesChanged:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:
@@ -329,6 +330,7 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     case EventType::kBreakOrdered:
       return check_break_order(event.get_body<BreakOrder>(), state);
     case EventType::kInstrumentStatus:
+    case EventType::kLastPriceSet:
     case EventType::kCreditRetained:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:
@@ -363,7 +365,9 @@ tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminReque
   if (requester == nullptr) {
     return tl::unexpected{kOperatorRevoked};
   }
-  if (request.reserved != decltype(request.reserved){} ||
+  const bool has_previous_trade = request.event.type == EventType::kBreakOrdered &&
+                                  state.get_rule_version() >= RuleVersion::kRelease041;
+  if ((request.reserved != decltype(request.reserved){} && !has_previous_trade) ||
       request.removal > Removal::kRemoveAndRenumber) {
     return tl::unexpected{kInvalidArgument};
   }

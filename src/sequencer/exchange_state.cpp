@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/instrument_listing.h"
 #include "core/serialization.h"
 #include "stream/trading_day.h"
 
@@ -21,6 +22,13 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
     (day_number == genesis.market.day_number ? last_prices_ : earlier_prices_)
         .set_price(static_cast<InstrumentId>(index), price);
   }
+  for (const GenesisEvent& event : genesis.reference_events) {
+    if (event.type == to_underlying(EventType::kLastPriceSet)) {
+      const auto change = load_value<LastPriceChange>(event.body);
+      last_prices_.get_matches().inherit_match(change.scope.instrument_id,
+                                               {change.match_number, change.price});
+    }
+  }
 }
 
 void ExchangeState::publish_events(std::span<StreamEvent> events) {
@@ -31,12 +39,24 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
       apply_reference_event(event);
       if (is_day_start(event) && rule_version_ >= RuleVersion::kRelease041) {
         earlier_prices_.merge_prices(std::exchange(last_prices_, {}));
+      } else if (const auto listing = event.get_body<InstrumentListing>();
+                 event.type == EventType::kInstrumentChanged &&
+                 listing.reference_price != Price{}) {
+        earlier_prices_.set_price(listing.id, listing.reference_price);
+      } else if (event.type == EventType::kLastPriceSet) {
+        const auto change = event.get_body<LastPriceChange>();
+        last_prices_.set_price(change.scope.instrument_id,
+                               change.is_of_today ? change.price : Price{});
+        last_prices_.get_matches().set_match(change.scope.instrument_id, change.match_number);
       }
       continue;
     }
     if (event.type == EventType::kTradeReport) [[unlikely]] {  // Of a trade journal's tail.
       const auto report = event.get_body<TradeReport>();
       last_prices_.set_price(report.instrument_id, report.price);
+      if (rule_version_ >= RuleVersion::kRelease041) {
+        last_prices_.get_matches().set_match(report.instrument_id, report.match_number);
+      }
     }
     if (event.type == EventType::kAccountCreated) [[unlikely]] {
       ledgers_.add_ledger(make_ledger({.id = event.account_id}, genesis_.generation));

@@ -4,6 +4,7 @@
 
 #include "core/money.h"
 #include "core/serialization.h"
+#include "sequencer/last_matches.h"
 
 namespace kestrel {
 
@@ -24,6 +25,11 @@ class LastPrices {
     return index < prices_.size() ? prices_[index] : Price{};
   }
 
+  /// Of the current day's prices. They have a checkpoint section of their own, which is loaded
+  /// later.
+  [[nodiscard]] LastMatches& get_matches() { return matches_; }
+  [[nodiscard]] const LastMatches& get_matches() const { return matches_; }
+
   /// Overwrites the prices that `newer_prices` has.
   void merge_prices(const LastPrices& newer_prices) {
     for (std::size_t index = 0; index < newer_prices.prices_.size(); ++index) {
@@ -39,6 +45,7 @@ class LastPrices {
 
  private:
   std::vector<Price> prices_;  // Indexed by InstrumentId.
+  LastMatches matches_;
 };
 
 }  // namespace kestrel

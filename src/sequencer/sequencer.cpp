@@ -94,6 +94,8 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
   save_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
   save_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
+  save_optional_section(checkpoint, SectionTag::kLastMatches,
+                        state_.get_last_prices().get_matches());
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
@@ -105,6 +107,8 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
   load_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
   load_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
+  load_optional_section(checkpoint, SectionTag::kLastMatches,
+                        state_.get_last_prices().get_matches());
 }
 
 void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& transport) const {
@@ -235,6 +239,9 @@ std::size_t Sequencer::apply_trades(Bytes messages) {
 [[gnu::always_inline]] inline void Sequencer::on_trade(const Trade& trade) {
   if (rule_version_ >= RuleVersion::kRelease040) [[likely]] {
     state_.get_last_prices().set_price(trade.instrument_id, trade.price);
+  }
+  if (rule_version_ >= RuleVersion::kRelease041) [[likely]] {
+    state_.get_last_prices().get_matches().set_match(trade.instrument_id, trade.match_number);
   }
   add_report(trade, trade.maker, trade.maker_side, /*is_maker=*/true);
   add_report(trade, trade.taker, trade.taker_side, /*is_maker=*/false);

@@ -88,6 +88,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kMarketChanged:
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
+    case EventType::kLastPriceSet:
     case EventType::kTradingRulesChanged:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:

@@ -49,6 +49,7 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
     case EventType::kOperatorChanged:
       return {event.type, event.get_body<Operator>().name, 0};
     case EventType::kBreakOrdered:
+    case EventType::kLastPriceSet:
     case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
@@ -125,6 +126,7 @@ void ReferenceData::apply_event(const StreamEvent& event) {
       operator_table_.set_operator(event.get_body<Operator>());
       break;
     case EventType::kBreakOrdered:
+    case EventType::kLastPriceSet:
     case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:

@@ -134,6 +134,9 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
     case EventType::kBreakOrdered:
       return visitor(
           EventDefinition<BreakOrder>{{"break_ordered", kReference, kMatchEngine, kAdmin}});
+    case EventType::kLastPriceSet:
+      return visitor(EventDefinition<LastPriceChange>{
+          {"last_price_set", kReference, kScopeEngines, kSequencer}});
     case EventType::kTradeBroken:
       return visitor(EventDefinition<TradeBreak>{{"trade_broken", kAccount, kControl, kSequencer}});
     case EventType::kCreditRetained:

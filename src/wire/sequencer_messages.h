@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -236,8 +237,9 @@ struct AdminRequest {
   /// Only asks for the id's outcome. A new id gets kRequestIdConflict, and stays unused. Not
   /// hashed.
   Flag is_repeat_only = false;
-  std::uint32_t precondition_hash = 0;     // Of what the sender has checked. It is only hashed.
-  std::array<std::uint8_t, 4> reserved{};  // The sequencer refuses any value but 0.
+  std::uint32_t precondition_hash = 0;  // Of what the sender has checked. It is only hashed.
+  std::array<std::uint8_t, 4>
+      reserved{};  // The sequencer refuses any value but 0. See PreviousTrade.
   RequestedEvent event;
   // CompletedRequest::request_hash covers no field below, as in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
@@ -250,6 +252,22 @@ struct AdminRequest {
 
 static_assert(sizeof(AdminRequest) == 96, "stored logs and checkpoints have this size");
 
+/// The trade that precedes a broken match in its instrument, day and generation, unless an earlier
+/// generation has broken it. Under RuleVersion::kRelease041, a request for a kBreakOrdered has it
+/// in `precondition_hash` and `reserved`, because the event's body is full.
+struct PreviousTrade {
+  std::uint32_t match_distance = 0;  // The difference of the match numbers. 0 if there is none.
+  Price price{};
+
+  [[nodiscard]] static PreviousTrade load_from(const AdminRequest& request) {
+    return {request.precondition_hash, std::bit_cast<Price>(request.reserved)};
+  }
+  void store_in(AdminRequest& request) const {
+    request.precondition_hash = match_distance;
+    request.reserved = std::bit_cast<decltype(request.reserved)>(price);
+  }
+};
+
 /// Returns the part of `request` that tells a duplicate from another request with the same id.
 [[nodiscard]] inline auto get_hashed_bytes(AdminRequest request) {
   request.request_hour = {};
@@ -258,6 +276,7 @@ static_assert(sizeof(AdminRequest) == 96, "stored logs and checkpoints have this
   if (request.event.type == EventType::kBreakOrdered) {  // A later day has no terms for the match.
     request.event = make_event(request.event.type, request.event.account_id,
                                request.event.get_body<MatchNumber>());
+    PreviousTrade{}.store_in(request);
   }
   return load_value<std::array<std::byte, offsetof(AdminRequest, request_id_high)>>(
       to_bytes(request));

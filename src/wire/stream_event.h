@@ -49,6 +49,7 @@ enum class EventType : std::uint8_t {
   kCreditRetained = 89,
   kOperatorChanged = 90,
   kBreakOrdered = 104,  // Both kTradeBroken events follow once the engine has applied it.
+  kLastPriceSet = 105,  // Precedes the kTradeBroken events. Requires RuleVersion::kRelease041.
   kEngineSetChanged = 108,
 };
 

@@ -53,6 +53,15 @@ struct TradingRulesChange {
   std::array<std::uint8_t, 3> padding{};
 };
 
+/// An instrument's newest trade that no break has voided.
+struct LastPriceChange {
+  TradingScope scope;
+  Price price{};               // 0 for none.
+  MatchNumber match_number{};  // 0 if it is unknown.
+  Flag is_of_today = false;
+  std::array<std::uint8_t, 7> padding{};
+};
+
 enum class TradingPhase : std::uint8_t {
   kContinuous,
   kCall,      // Orders wait for the auction.

@@ -373,8 +373,6 @@ def test_band_without_a_multiple_of_the_tick_is_refused(cluster, desk):
     desk.apply_action("instrument set-bands NEW 100.2 101")
 
 
-@pytest.mark.xfail(reason="listing_reference_price_is_discarded", raises=AssertionError,
-                   strict=True)
 def test_instrument_without_a_trade_closes_at_its_listed_reference_price(cluster, desk):
     desk.apply_action("instrument add NEW 0.01 40 --lower-band 20 --upper-band 200")
     desk.apply_action("instrument call --auction closing NEW")

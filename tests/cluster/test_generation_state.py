@@ -201,3 +201,26 @@ def test_running_call_of_a_genesis_lasts_its_duration(start_exchange):
     start_new_generation(cluster)
     open_session(cluster).enter_order(1)  # The engine has had its first timer.
     assert desk.fetch_json("instrument status", SYMBOLS[0])["phase"] == "call"
+
+
+@pytest.mark.parametrize("source", ["init", "import"])
+def test_listed_reference_price_survives_a_move_and_a_new_generation(start_exchange, tmp_path,
+                                                                     source):
+    path = tmp_path / "instruments.csv"
+    path.write_text("symbol,tick_size,reference_price,lower_band,upper_band,engine\n"
+                    "NEW,0.01,40,20,200,0\n")
+    cluster = start_exchange(options=["--instruments", path] if source == "init" else [])
+    desk = RiskDesk(cluster)
+    if source == "import":
+        desk.run_command("instrument import", path)
+    desk.end_day()
+    desk.run_command("instrument move NEW=1")
+    desk.start_day()
+    for is_new_generation in False, True:
+        if is_new_generation:
+            cluster.run_command("down")
+            start_new_generation(cluster)
+        desk.run_command("instrument call --auction closing NEW")
+        desk.run_command("instrument uncross NEW")
+        assert desk.fetch_json("instrument status NEW")["closing_price"] == "40.0000"
+        desk.run_command("instrument set-bands NEW 20 200")

@@ -367,18 +367,6 @@ def test_break_of_one_match_keeps_its_auction_in_the_prices(cluster, desk):
     assert fetch_last_trade() == (None, None)
 
 
-@pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError, strict=True)
-def test_broken_trade_sets_no_closing_price(cluster, desk):
-    buyer, seller = open_session(cluster), open_session(cluster, 2, 1)
-    make_trade(buyer, seller, 1)
-    buyer.enter_order(1, price=PRICE * 9 // 10)
-    execution = seller.execute_order(1, side="S", price=PRICE * 9 // 10)
-    break_trade(desk, execution.match_number)
-    desk.apply_action("instrument call --auction closing", SYMBOLS[0])
-    desk.apply_action("instrument uncross", SYMBOLS[0])
-    assert desk.fetch_json("instrument status", SYMBOLS[0])["closing_price"] == "100.0000"
-
-
 @pytest.mark.xfail(reason="break-exceeds-limit", raises=AssertionError, strict=True)
 def test_break_leaves_no_open_order_above_a_net_balance(cluster, desk):
     desk.apply_action("account set-mode 1 net")

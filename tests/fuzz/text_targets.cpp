@@ -40,7 +40,7 @@ void run_csv(Bytes input) {
     KESTREL_ASSERT(account.balance >= Money{}, "balance is {}", account.balance.units);
   }
   for (const auto& instrument :
-       load_instruments(source, kEngineCount).value_or(std::vector<Instrument>{})) {
+       load_instruments(source, kEngineCount).value_or(std::vector<InstrumentListing>{})) {
     KESTREL_ASSERT(to_underlying(instrument.engine_id) < kEngineCount &&
                        instrument.tick_size > Price{} &&
                        instrument.lower_band <= instrument.upper_band,

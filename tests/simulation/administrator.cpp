@@ -437,8 +437,17 @@ void Administrator::break_trade() {
   if (!orders.empty()) {
     const std::size_t count =
         std::min<std::size_t>(random_.draw_value({2, 20, 200}), orders.size());
-    client_.submit_event(kBreakOrdered, kNoAccount,
-                         orders[orders.size() - 1 - random_.draw_below(count)]);
+    const auto order = orders.rbegin() + static_cast<std::ptrdiff_t>(random_.draw_below(count));
+    AdminRequest request{.event = make_event(kBreakOrdered, kNoAccount, *order)};
+    const auto previous = std::ranges::find(order + 1, orders.rend(), order->instrument_id,
+                                            &BreakOrder::instrument_id);
+    if (previous != orders.rend() && previous->day_number == order->day_number) {
+      PreviousTrade{static_cast<std::uint32_t>(to_underlying(order->match_number) -
+                                               to_underlying(previous->match_number)),
+                    previous->price}
+          .store_in(request);
+    }
+    client_.submit_request(request);
   }
 }
 

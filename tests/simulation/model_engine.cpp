@@ -341,6 +341,11 @@ void ModelEngine::on_command(const StreamEvent& event) {
     phases_.change_rules(event.get_body<TradingRulesChange>());
   } else if (event.type == EventType::kBreakOrdered) {
     break_trade(event.get_body<BreakOrder>());
+    phases_.on_break(event.get_body<BreakOrder>().instrument_id);
+  } else if (event.type == EventType::kLastPriceSet) {
+    if (const auto change = event.get_body<LastPriceChange>(); phases_.apply_price_change(change)) {
+      truth_.last_prices[change.scope.instrument_id] = to_underlying(change.price);
+    }
   } else if (event.type == EventType::kAccountKilled) {
     cancel_account_orders(event.account_id, kNoInstrument);
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});

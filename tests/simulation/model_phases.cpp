@@ -115,6 +115,20 @@ std::pair<std::int64_t, std::int64_t> ModelPhases::update_volatility_band(
 void ModelPhases::record_trade(InstrumentId instrument_id, std::int64_t price) {
   states_[instrument_id].last_price = price;
   states_[instrument_id].has_traded_today = true;
+  states_[instrument_id].has_trade_since_break = true;
+}
+
+bool ModelPhases::apply_price_change(const LastPriceChange& change) {
+  State& state = states_[change.scope.instrument_id];
+  if (state.has_traded_today && state.has_trade_since_break) {
+    return false;
+  }
+  const std::int64_t price = to_underlying(change.price);
+  if (std::exchange(state.last_price, price) != price) {
+    state.anchor_price = 0;
+  }
+  state.has_traded_today = change.is_of_today;
+  return true;
 }
 
 void ModelPhases::start_volatility_call(InstrumentId instrument_id) {

@@ -39,6 +39,11 @@ class ModelPhases {
   [[nodiscard]] std::pair<std::int64_t, std::int64_t> update_volatility_band(
       InstrumentId instrument_id);
   void record_trade(InstrumentId instrument_id, std::int64_t price);
+  void on_break(InstrumentId instrument_id) {
+    states_[instrument_id].has_trade_since_break = false;
+  }
+  /// Returns false if a later trade has set the price.
+  bool apply_price_change(const LastPriceChange& change);
   void start_volatility_call(InstrumentId instrument_id);
 
   /// Returns whether a call has reached its end, or an auction is unfinished.
@@ -61,6 +66,7 @@ class ModelPhases {
     TradingRules rules = kDefaultTradingRules;
     std::int64_t last_price = 0;
     bool has_traded_today = false;
+    bool has_trade_since_break = false;
     std::int64_t anchor_price = 0;
     WallTime anchor_time;
   };

@@ -106,6 +106,7 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kMarketChanged:
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
+    case EventType::kLastPriceSet:
     case EventType::kTradingRulesChanged:
     case EventType::kFirmAssigned:
     case EventType::kPositionLimitSet:

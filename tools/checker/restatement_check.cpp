@@ -109,6 +109,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kMarketChanged:
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
+    case EventType::kLastPriceSet:
     case EventType::kTradingRulesChanged:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:

@@ -31,19 +31,22 @@ Result<std::vector<GenesisAccount>> build_accounts(const Profile& profile,
   return accounts;
 }
 
-Result<std::vector<Instrument>> build_instruments(const Profile& profile,
-                                                  const ClusterOptions& options) {
+Result<std::vector<InstrumentListing>> build_instruments(const Profile& profile,
+                                                         const ClusterOptions& options) {
   if (!options.instruments_path.empty()) {
     return load_instruments(options.instruments_path, profile.engine_count);
   }
-  if (!options.instruments.empty()) {
-    return options.instruments;
+  std::vector<InstrumentListing> instruments;
+  for (const Instrument& instrument : options.instruments) {
+    instruments.push_back({instrument});
   }
-  std::vector<Instrument> instruments;
+  if (!instruments.empty()) {
+    return instruments;
+  }
   for (std::size_t index = 0; index < profile.instrument_count; ++index) {
     const Symbol symbol = *pad_text<Symbol>(fmt::format("SYM{:03}", index));
     instruments.push_back(
-        make_banded_instrument(symbol, kGeneratedTickSize, kGeneratedReferencePrice));
+        {make_banded_instrument(symbol, kGeneratedTickSize, kGeneratedReferencePrice)});
     instruments[index].id = static_cast<InstrumentId>(index);
     instruments[index].engine_id = static_cast<EngineId>(index % profile.engine_count);
   }
@@ -98,7 +101,10 @@ Result<InitialData> build_initial_data(const Profile& profile, const ClusterOpti
       options.has_test_accounts() ? count_brokers(profile, accounts->size()) : 0;
   data.credentials = generate_credentials(*accounts, broker_count);
   data.genesis.accounts = std::move(*accounts);
-  data.genesis.instruments = std::move(*instruments);
+  data.genesis.instruments.assign(instruments->begin(), instruments->end());
+  for (const InstrumentListing& listing : *instruments) {
+    data.genesis.last_trades.push_back({.price = listing.reference_price});
+  }
   data.genesis.engine_count = static_cast<std::uint8_t>(profile.engine_count);
   for (const auto& [username, password, account_ids] : data.credentials) {
     const Credential credential{.username = username,

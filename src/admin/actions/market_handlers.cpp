@@ -39,12 +39,16 @@ std::optional<std::string> describe_absent_engine(const AdminRequest& request,
   return fmt::format("{} is not from 0 to {}", index, engine_count - 1);
 }
 
-AdminRequest make_request(InstrumentChange change, const Instrument& instrument) {
+AdminRequest make_request(const Call& call, InstrumentChange change, InstrumentListing listing) {
+  if (call.get_cluster().get_rule_version() < RuleVersion::kRelease041) {
+    listing.reference_price = {};
+  }
   return {.instrument_change = change,
-          .event = make_event(EventType::kInstrumentChanged, kNoAccount, instrument)};
+          .event = make_event(EventType::kInstrumentChanged, kNoAccount, listing)};
 }
 
-ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument instrument) {
+ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument instrument,
+                              Price reference_price = {}) {
   instrument.symbol = call.get_value<Symbol>("symbol");
   instrument.lower_band = call.find_value<Price>("lower_band").value_or(instrument.lower_band);
   instrument.upper_band = call.find_value<Price>("upper_band").value_or(instrument.upper_band);
@@ -52,7 +56,7 @@ ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument in
     return make_api_error(kInvalidArgument, "lower_band {} is above upper_band {}",
                           format_price(instrument.lower_band), format_price(instrument.upper_band));
   }
-  const AdminRequest request = make_request(change, instrument);
+  const AdminRequest request = make_request(call, change, {instrument, reference_price});
   const auto problem = describe_absent_engine(request, get_engine_count(call));
   return call.submit_request(request, fmt::format("instrument {}{}", trim_text(instrument.symbol),
                                                   problem ? ", engine " + *problem : ""));
@@ -171,7 +175,7 @@ ApiResult<Json> add_instrument(Call& call) {
   }
   Instrument instrument = make_banded_instrument(symbol, tick_size, reference_price);
   instrument.engine_id = static_cast<EngineId>(engine_index);
-  return submit_change(call, InstrumentChange::kAdd, instrument);
+  return submit_change(call, InstrumentChange::kAdd, instrument, reference_price);
 }
 
 ApiResult<Json> import_instruments(Call& call) {
@@ -184,8 +188,8 @@ ApiResult<Json> import_instruments(Call& call) {
     return make_api_error(kInvalidArgument, "{}", instruments.error().message);
   }
   std::vector<AdminRequest> batch;
-  for (const Instrument& instrument : *instruments) {
-    batch.push_back(make_request(InstrumentChange::kAdd, instrument));
+  for (const InstrumentListing& listing : *instruments) {
+    batch.push_back(make_request(call, InstrumentChange::kAdd, listing));
   }
   const auto format_subject = [file, engine_count = get_engine_count(call)](
                                   std::size_t index, const AdminRequest& request) {
@@ -243,7 +247,7 @@ ApiResult<Json> move_instruments(Call& call) {
       return make_api_error(kInvalidArgument, "moves: {} occurs twice",
                             trim_text(instrument->symbol));
     }
-    batch.push_back(make_request(InstrumentChange::kSetEngine, *instrument));
+    batch.push_back(make_request(call, InstrumentChange::kSetEngine, {*instrument}));
   }
   if (batch.empty()) {
     return make_api_error(kInvalidArgument, "moves: expected at least one SYMBOL=ENGINE");

@@ -51,7 +51,7 @@ std::optional<std::uint64_t> AuctionBreaks::fetch_broken_quantity(const Json& tr
     if (!terms || !*terms) {
       return std::nullopt;
     }
-    const BreakOrder& match = **terms;
+    const BreakOrder& match = (*terms)->terms;
     const bool is_of_auction =
         match.buy_liquidity != Liquidity::kAdded && match.buy_liquidity != Liquidity::kRemoved;
     quantity +=

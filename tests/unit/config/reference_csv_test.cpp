@@ -24,7 +24,7 @@ class ReferenceCsvTest : public ScratchFilesTest {
     return description;
   }
 
-  Result<std::vector<Instrument>> load_instrument_rows(const std::string& rows) const {
+  Result<std::vector<InstrumentListing>> load_instrument_rows(const std::string& rows) const {
     const std::string header = "symbol,tick_size,reference_price,lower_band,upper_band,engine\n";
     return load_instruments(write_file("instruments.csv", header + rows), 2);
   }
