@@ -222,7 +222,10 @@ class OrderTracker final : public ClientListener {
   bool reconcile_slice(Reconciliation& reconciliation);
   void reconcile_order(Order& order, Reconciliation& reconciliation);
   void reconcile_open_order(Order& order, const RestatedOrder& restated);
-  void reconcile_closed_order(Order& order, bool is_history_unavailable);
+  void reconcile_closed_order(Order& order, const Reconciliation& reconciliation);
+  /// For an unanswered order that is not restated. Returns false if that is unknown.
+  [[nodiscard]] bool has_reached_no_engine(const Order& order,
+                                           const Reconciliation& reconciliation) const;
   [[nodiscard]] CancelState find_cancel_state(const Order& order);
   void import_order(const RestatedOrder& restated, Reconciliation& reconciliation);
 

@@ -389,7 +389,7 @@ void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation)
     reconcile_open_order(order, entry->second);
     open_orders.erase(entry);
   } else {
-    reconcile_closed_order(order, reconciliation.is_history_unavailable);
+    reconcile_closed_order(order, reconciliation);
   }
   advance_pending_request(order);
   if (order != stored_order) {
@@ -410,13 +410,17 @@ void OrderTracker::reconcile_open_order(Order& order, const RestatedOrder& resta
   }
 }
 
-void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavailable) {
-  if (is_history_unavailable) {
+void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& reconciliation) {
+  if (reconciliation.is_history_unavailable) {
     close_order(order, OrderStatus::kDoneForDay, kHistoryUnavailable);  // It may have executed.
   } else if (order.has_ambiguous_execution) {
     close_order(order, OrderStatus::kDoneForDay, kOutcomeUnknown);
   } else if (order.status == OrderStatus::kPendingNew) {
-    reject_order(order, {OrderRejectCode::kOther, kNotLive});
+    if (has_reached_no_engine(order, reconciliation)) {
+      reject_order(order, {OrderRejectCode::kOther, kNotLive});
+    } else {
+      close_order(order, OrderStatus::kDoneForDay, kNotLive);  // It may have been in the book.
+    }
   } else if (const CancelState state = find_cancel_state(order);
              has_day_ended(order) && state != CancelState::kConfirmed) {
     const bool may_be_canceled =
@@ -429,6 +433,16 @@ void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavaila
   } else {
     close_order(order, OrderStatus::kCanceled, kNotLive);
   }
+}
+
+// A day uses each UserRefNum once, and the end marker counts only its own day and generation.
+bool OrderTracker::has_reached_no_engine(const Order& order,
+                                         const Reconciliation& reconciliation) const {
+  const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
+  const OrderId order_id = order.terms.order_id;
+  return order.generation == store_.get_generation() && order.trading_day == marker.trading_day &&
+         (order_id >= marker.next_order_id || reconciliation.open_orders.contains(order_id) ||
+          reconciliation.unknown_executions.contains(order_id));
 }
 
 OrderTracker::CancelState OrderTracker::find_cancel_state(const Order& order) {

@@ -153,10 +153,9 @@ def test_order_that_a_disconnect_may_have_canceled_is_not_expired(fix_adapter, d
     log_on(fix_adapter, connection.next_number).expect_message(ClOrdID="order", ExecType=3)
 
 
-@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
-                   strict=True, raises=pytest.fail.Exception)
+@pytest.mark.parametrize("cause", ["close", "roll", "cancel"])
 def test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected(fix_adapter, cluster,
-                                                                         desk):
+                                                                         desk, cause):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     connection.acknowledge_reports()
@@ -165,8 +164,25 @@ def test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected(fix_ada
     wait_until(lambda: any(row["event"] == "accepted" for row in desk.export_orders()))
     fix_adapter.stop_process()
     cluster.gateways[0].set_fault_rules()
-    desk.end_day()
+    desk.run_command("account cancel-orders 1") if cause == "cancel" else desk.end_day()
+    if cause == "roll":
+        desk.start_day()
     fix_adapter.start_process()
     report = log_on(fix_adapter, connection.next_number).skip_to_message(ClOrdID="lost")
-    if report["OrdStatus"] == "8":
-        pytest.fail(f"an order that was live is reported as {report}")
+    assert (report["OrdStatus"], report["Text"]) == ("3", "not_live_after_reconnect")
+
+
+@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
+                   strict=True, raises=pytest.fail.Exception)
+def test_order_that_the_desk_canceled_is_not_reported_as_expired(fix_adapter, desk):
+    connection = log_on(fix_adapter)
+    connection.enter_order("order")
+    connection.acknowledge_reports()
+    fix_adapter.stop_process()
+    desk.run_command("account cancel-orders 1")
+    desk.end_day()
+    fix_adapter.start_process()
+    report = log_on(fix_adapter, connection.next_number).skip_to_message(
+        Text="not_live_after_reconnect")
+    if report["OrdStatus"] == "C":
+        pytest.fail(f"a canceled order is reported as {report}")

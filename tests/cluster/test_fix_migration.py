@@ -101,7 +101,7 @@ def test_stored_requests_in_flight_are_each_answered(fix_adapter):
     connection.expect_message(MsgType=9, ClOrdID="third", OrigClOrdID="second")
     connection.expect_message(ExecType=3, OrderID=3, ClOrdID="canceling")
     connection.expect_message(MsgType=9, ClOrdID="cancel-2")
-    connection.expect_message(ExecType=8, ClOrdID="unanswered")
+    connection.expect_message(ExecType=3, ClOrdID="unanswered")
     connection.send_message(make_status_request("first"))
     connection.expect_message(ExecType="I", OrderID=2)
     assert connection.enter_order("closed")["OrderID"] == "U00001-7"

@@ -155,6 +155,8 @@ TEST_F(OrderTrackerTest, LostReplaceIsRejected) {
 }
 
 TEST_F(OrderTrackerTest, LostOrderIsRejectedOnceAndOnlyAfterAFence) {
+  order_.generation = 0;
+  store_.save_order(order_);
   tracker_.start_recovery({});
   finish_recovery(RecoveryOutcome::kNotFenced);
   EXPECT_THAT(collect_output(), IsEmpty());
@@ -319,6 +321,8 @@ TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
 }
 
 TEST_F(OrderTrackerTest, OnlyItsReferenceIdentifiesAnImportedOrder) {
+  order_.generation = 0;
+  store_.save_order(order_);
   for (const std::uint64_t reference : {7, 7, 8}) {
     tracker_.start_recovery({});
     restate_order(5, 10, 0, reference);
