@@ -1,8 +1,6 @@
 # fix-reused-username: another account's execution was reported as a Trade of a FIX order
 
-Status: closed, only with data of an earlier release; see CHANGELOG.md.
-
-Result: partly fixed: from a login's first logon after the upgrade. An earlier release stored no account id to compare.
+Status: fixed
 
 Found by: a model tester's lead, which a developer reproduced.
 
@@ -15,6 +13,6 @@ Fix: The end marker has AccountId, which the adapter stores. If it changes, no e
 the open orders get Done for Day with `history_unavailable`.
 
 Test: `test_username_of_another_account_gets_no_trade_for_its_old_order` gets the Trade without the fix. Its case
-without a stored account id is the expected failure.
+without a stored account id, as after an upgrade from 0.2.0, passes since [a login has an identity](reused_username_gets_other_firms_fix_messages.md).
 
-Cost: None. The FIX session's stored messages still belong to the username.
+Cost: None.

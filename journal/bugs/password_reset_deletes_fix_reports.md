@@ -12,4 +12,4 @@ Fix: A login that still has one of its stored accounts keeps its rows.
 
 Test: `test_login_keeps_its_orders_after_a_password_reset_and_a_new_generation`.
 
-Cost: A username and an account id that are both reused are not told apart.
+Cost: None.

@@ -1,6 +1,6 @@
 # After a restore, another firm's FIX login gets the first firm's orders
 
-Status: fixed, but open if the account id is reused too
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,11 +9,11 @@ quantity and price.
 
 Cause: The adapter's rows are keyed by username, which is unique only within a generation.
 
-Fix: A logon in another generation, with another password and none of the stored accounts, deletes the stored orders and messages. The adapter keeps a
-24-bit tag of the password for that. A first version ignored the accounts, so it also covered a reused account id, but it [deleted a firm's own
-reports](password_reset_deletes_fix_reports.md). That case needs an identity of the login from the gateway.
+Fix: A login keeps the generation in which it was created, which a genesis of rule version 4 stores and each grant names. A username is never reused
+within a generation, so the two identify the login. If the stored rows are of another one, the adapter deletes the orders and messages. Rows of 0.4.0
+lack that generation, and are another login's if they precede it. If a genesis of 0.4.0 has dropped it, the earlier rule applies: another password and
+none of the stored accounts. A first version used the password alone, and [deleted a firm's own reports](password_reset_deletes_fix_reports.md).
 
-Test: `test_reused_username_gets_no_stored_report`, whose case with the same account id is an expected failure.
+Test: `test_reused_username_gets_no_stored_report`, also with the same account id, and with a further generation before the first logon.
 
-Cost: A firm that gets a new password and entirely other accounts around a new generation loses its undelivered reports, and gets
-`history_unavailable`.
+Cost: A login that is created again for the same firm loses its undelivered reports too, and gets `history_unavailable`.

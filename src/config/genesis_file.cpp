@@ -76,7 +76,8 @@ struct LoginRecord {
   Credential credential;
   std::uint32_t account_count = 0;
   FirmId firm_id = kDefaultFirm;
-  std::uint16_t padding = 0;
+  Flag has_creation_generation = false;
+  std::uint8_t creation_generation = 0;
 };
 
 struct TotalsHeader {
@@ -145,8 +146,9 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, std::as_bytes(std::span{account.restricted_instruments}));
   }
   for (const Login& login : genesis.logins) {
-    append_raw(
-        body, to_bytes(LoginRecord{login.credential, get_count(login.account_ids), login.firm_id}));
+    append_raw(body, to_bytes(LoginRecord{login.credential, get_count(login.account_ids),
+                                          login.firm_id, login.creation_generation.has_value(),
+                                          login.creation_generation.value_or(0)}));
     append_raw(body, std::as_bytes(std::span{login.account_ids}));
   }
   if (genesis.first_counted_generation) {
@@ -252,6 +254,9 @@ class BodyDecoder {
       return false;
     }
     login = {.credential = record.credential, .firm_id = record.firm_id};
+    if (record.has_creation_generation) {
+      login.creation_generation = record.creation_generation;
+    }
     return consume_elements(record.account_count, login.account_ids);
   }
 

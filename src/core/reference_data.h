@@ -100,6 +100,9 @@ struct Login {
   std::vector<AccountId>
       account_ids;  // Indexed by UserRefIdx. Several logins may share an account.
   FirmId firm_id = kDefaultFirm;
+  /// With the username, it identifies the login across restores. A genesis before
+  /// RuleVersion::kRelease041 does not store it.
+  std::optional<std::uint8_t> creation_generation;
 
   /// Its username stays taken, because FIX adapters store messages by username.
   [[nodiscard]] bool is_deleted() const {

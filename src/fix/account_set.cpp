@@ -124,6 +124,12 @@ AccountSession* AccountSet::find_account(const std::string& text) {
   return entry == accounts_by_id_.end() ? nullptr : entry->second;
 }
 
+AccountSession* AccountSet::find_current_account() {
+  const auto account = std::ranges::find_if(
+      accounts_, [](const auto& entry) { return entry->get_tracker().is_current(); });
+  return account == accounts_.end() ? nullptr : account->get();
+}
+
 std::optional<AccountSet::OwnedRequest> AccountSet::find_request(
     const std::string& client_order_id) {
   std::optional<OwnedRequest> result;

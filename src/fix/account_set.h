@@ -15,7 +15,7 @@ class AccountSet final : public ClientListener {
   enum class State : std::uint8_t {
     kComplete,
     kIncomplete,  // Another login has taken an account. The others can still cancel.
-    kInvalid,     // A UserRefIdx no longer selects its account. Nothing may be sent.
+    kInvalid,     // The first session lacks an account. Nothing may be sent.
   };
 
   struct OwnedRequest : StoredRequest {
@@ -43,6 +43,8 @@ class AccountSet final : public ClientListener {
   [[nodiscard]] AccountSession& get_first_account() { return *accounts_.front(); }
   /// Returns the account whose id is `text`, or nullptr.
   [[nodiscard]] AccountSession* find_account(const std::string& text);
+  /// Returns the first account that is current, or nullptr.
+  [[nodiscard]] AccountSession* find_current_account();
   /// Prefers a use that is in scope.
   [[nodiscard]] std::optional<OwnedRequest> find_request(const std::string& client_order_id);
   [[nodiscard]] std::optional<DeferredRequest> pop_deferred_request();

@@ -251,6 +251,8 @@ void Connection::process_reports(SessionEngine& engine) {
   // The client's own delay does not count toward kHoldTimeout.
   if (accounts.is_current() || is_recovery_blocked(engine)) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
+  } else if (context_.now.monotonic >= recovery_deadline_) {
+    session_->on_recovery_timeout();
   }
   if (!accounts.is_current() || accounts.get_event_count() == 0) {
     backlog_deadline_ = context_.now.monotonic + kHoldTimeout;

@@ -33,6 +33,12 @@ bool is_resend_from_before(const Message& request, WallTime arrival_time, WallTi
              arrival_time - time;
 }
 
+void DayConfirmer::follow_account(const LoginStore& store, const OrderTracker& tracker) {
+  store_ = &store;
+  tracker_ = &tracker;
+  apply_logon_answer();
+}
+
 void DayConfirmer::on_logon(bool is_reset) {
   const bool is_within_session = std::exchange(has_logon_, true);
   if (!is_within_session) {
@@ -41,8 +47,7 @@ void DayConfirmer::on_logon(bool is_reset) {
   if (!is_reset) {
     return;
   }
-  DayConfirmation& confirmation = store_.get_day_confirmation();
-  confirmation = {is_within_session ? confirmation.day : TradingDay{}};
+  confirmation_ = {is_within_session ? confirmation_.day : TradingDay{}};
   if (first_number_after_logon_) {
     first_number_after_logon_ = 0;
   }
@@ -54,12 +59,12 @@ void DayConfirmer::on_early_input_end(int first_number) {
 }
 
 void DayConfirmer::apply_logon_answer() {
-  if (!first_number_after_logon_ || !tracker_.has_reconciled()) {
+  if (!first_number_after_logon_ || !tracker_->has_reconciled()) {
     return;
   }
-  if (const std::optional<TradingDay> day = tracker_.get_login_day()) {
+  if (const std::optional<TradingDay> day = tracker_->get_login_day()) {
     if (!is_confirmed(*day)) {
-      store_.get_day_confirmation() = {*day, *first_number_after_logon_};
+      confirmation_ = {*day, *first_number_after_logon_};
     }
     has_own_confirmation_ = true;
   }
@@ -68,14 +73,14 @@ void DayConfirmer::apply_logon_answer() {
 
 void DayConfirmer::on_test_request_sent() {
   test_request_time_ = now_.monotonic;
-  requested_day_ = tracker_.is_current() ? std::optional{get_target_day()} : std::nullopt;
+  requested_day_ = tracker_->is_current() ? std::optional{get_target_day()} : std::nullopt;
 }
 
 void DayConfirmer::on_test_request_answered(int answer_number) {
   min_sending_time_ = test_request_time_;
   if (const std::optional<TradingDay> day = std::exchange(requested_day_, std::nullopt)) {
-    if (DayConfirmation& confirmation = store_.get_day_confirmation(); confirmation.day != *day) {
-      confirmation = {*day, answer_number + 1};
+    if (confirmation_.day != *day) {
+      confirmation_ = {*day, answer_number + 1};
       client_clock_.reset();
     }
     has_own_confirmation_ = true;
@@ -106,24 +111,23 @@ bool DayConfirmer::is_stale_resend(const Message& request, WallTime arrival_time
 }
 
 bool DayConfirmer::needs_test_request() const {
-  return tracker_.is_current() && store_.get_day_confirmation().day != get_target_day() &&
+  return tracker_->is_current() && confirmation_.day != get_target_day() &&
          requested_day_ != get_target_day();
 }
 
 std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& request,
                                                             WallTime arrival_time) const {
-  const TradingDay today{store_.get_trading_day(), store_.get_generation()};
+  const TradingDay today{store_->get_trading_day(), store_->get_generation()};
   const WallTime start_time = get_day_start_time();
   if (is_stale_resend(request, arrival_time)) {
     return std::nullopt;
   }
   const int number = get_number(request, Tag::kMsgSeqNum);
-  if (const DayConfirmation& confirmation = store_.get_day_confirmation();
-      number >= confirmation.first_number) {
+  if (number >= confirmation_.first_number) {
     if (is_confirmed(today)) {
       // A resend is known to be of the next day only once that has a start time.
-      const bool is_of_next_day = confirmation.day == get_target_day() && !is_resend(request);
-      return is_of_next_day ? confirmation.day.number : today.number;
+      const bool is_of_next_day = confirmation_.day == get_target_day() && !is_resend(request);
+      return is_of_next_day ? confirmation_.day.number : today.number;
     }
     if (has_own_confirmation_) {
       return std::nullopt;
@@ -140,12 +144,12 @@ std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& reque
 }
 
 TradingDay DayConfirmer::get_target_day() const {
-  return {store_.get_trading_day() + (tracker_.is_market_closed() ? 1 : 0),
-          store_.get_generation()};
+  return {store_->get_trading_day() + (tracker_->is_market_closed() ? 1 : 0),
+          store_->get_generation()};
 }
 
 bool DayConfirmer::is_confirmed(TradingDay day) const {
-  const TradingDay confirmed_day = store_.get_day_confirmation().day;
+  const TradingDay confirmed_day = confirmation_.day;
   return confirmed_day.generation == day.generation && confirmed_day.number >= day.number;
 }
 

@@ -21,7 +21,15 @@ class DayConfirmer {
  public:
   /// `now` refers to the caller's current time.
   DayConfirmer(LoginStore& store, const OrderTracker& tracker, const ClockReading& now)
-      : store_{store}, tracker_{tracker}, now_{now} {}
+      : confirmation_{store.get_day_confirmation()},
+        store_{&store},
+        tracker_{&tracker},
+        now_{now} {}
+
+  /// Takes the market's day from another account. The confirmation stays in the first store.
+  void follow_account(const LoginStore& store, const OrderTracker& tracker);
+  /// Returns whether the followed account has the market's day.
+  [[nodiscard]] bool is_current() const { return tracker_->is_current(); }
 
   /// Takes each Logon, also a reset within the session.
   void on_logon(bool is_reset);
@@ -49,14 +57,15 @@ class DayConfirmer {
     Duration max_offset{};  // From the adapter's monotonic clock.
   };
 
-  [[nodiscard]] WallTime get_day_start_time() const { return tracker_.get_day_start_time(now_); }
+  [[nodiscard]] WallTime get_day_start_time() const { return tracker_->get_day_start_time(now_); }
   void apply_logon_answer();
   /// Returns the day that is open or next to open. Requires a current tracker.
   [[nodiscard]] TradingDay get_target_day() const;
   [[nodiscard]] bool is_confirmed(TradingDay day) const;
 
-  LoginStore& store_;
-  const OrderTracker& tracker_;
+  DayConfirmation& confirmation_;
+  const LoginStore* store_;
+  const OrderTracker* tracker_;
   const ClockReading& now_;
   std::optional<int> first_number_after_logon_;  // Until the answer's day is known.
   std::optional<TradingDay> requested_day_;      // Of the outstanding TestRequest.

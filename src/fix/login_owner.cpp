@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/execution_attribution.h"
 #include "core/password.h"
+#include "fix/order.h"
 #include "fix/session_store.h"
 
 namespace kestrel::fix {
@@ -15,23 +17,28 @@ int compute_password_tag(const LogonCredentials& credentials) {
   return hash[0] << 16 | hash[1] << 8 | hash[2];
 }
 
-/// Returns whether the stored rows are of another generation, and of none of `account_ids`.
-bool has_only_other_accounts(Database& database, const std::string& username, int generation,
-                             std::span<const AccountId> account_ids) {
+/// Decides for rows or `grants` without the login's generation, as release 0.4.0 leaves them.
+bool may_have_foreign_rows(Database& database, const std::string& username,
+                           std::span<const soup::Grant> grants) {
+  int newest_generation = kUnknownGeneration;
   bool has_other_account = false;
   bool has_own_account = false;
   database.query_rows(
       "SELECT account_id, generation FROM logins WHERE username >= ?1 AND username < ?1 || '!'",
       [&](SQLite::Statement& row) {
         AccountId account_id{};
-        int stored_generation = 0;
-        read_columns(row, account_id, stored_generation);
+        int generation = 0;
+        read_columns(row, account_id, generation);
+        newest_generation = std::max(newest_generation, generation);
         has_own_account |=
-            stored_generation == generation || std::ranges::count(account_ids, account_id) > 0;
+            generation == get_counter_generation(to_underlying(grants.front().epoch)) ||
+            std::ranges::count(grants, account_id, &soup::Grant::account_id) > 0;
         has_other_account |= account_id != kNoAccount;
       },
       username);
-  return has_other_account && !has_own_account;
+  const bool is_login_newer = newest_generation != kUnknownGeneration &&
+                              grants.front().login_generation > newest_generation;
+  return is_login_newer || (has_other_account && !has_own_account);
 }
 
 void delete_login_rows(Database& database, const std::string& username) {
@@ -51,22 +58,27 @@ void delete_login_rows(Database& database, const std::string& username) {
 
 }  // namespace
 
-void claim_stored_login(Database& database, const LogonCredentials& credentials, int generation,
-                        std::span<const AccountId> account_ids) {
+void claim_stored_login(Database& database, const LogonCredentials& credentials,
+                        std::span<const soup::Grant> grants) {
   const std::string& username = credentials.username;
-  const int password_tag = compute_password_tag(credentials);
   // Version 0.4.0 ignores this table, so it needs no schema version.
   database.execute_statement(
-      "CREATE TABLE IF NOT EXISTS login_owners (username PRIMARY KEY, password_tag) "
-      "WITHOUT ROWID");
-  std::optional<int> stored_tag;
+      "CREATE TABLE IF NOT EXISTS login_owners (username PRIMARY KEY, password_tag, "
+      "login_generation) WITHOUT ROWID");
+  int stored_tag = -1;
+  int stored_generation = kUnknownGeneration;
   database.query_rows(
-      "SELECT password_tag FROM login_owners WHERE username = ?",
-      [&](SQLite::Statement& row) { read_columns(row, stored_tag.emplace()); }, username);
-  if (stored_tag == password_tag) {
+      "SELECT password_tag, login_generation FROM login_owners WHERE username = ?",
+      [&](SQLite::Statement& row) { read_columns(row, stored_tag, stored_generation); }, username);
+  const int password_tag = compute_password_tag(credentials);
+  const std::optional<int> generation = grants.front().login_generation;
+  if (stored_tag == password_tag && generation.value_or(stored_generation) == stored_generation) {
     return;
   }
-  if (has_only_other_accounts(database, username, generation, account_ids)) {
+  if (generation && stored_generation != kUnknownGeneration
+          ? generation != stored_generation
+          : stored_tag != password_tag && may_have_foreign_rows(database, username, grants)) {
+    stored_generation = kUnknownGeneration;
     spdlog::warn("deleting the stored state of {}, which may be another login's", username);
     delete_login_rows(database, username);
     SessionStore{database, username}.push_report(
@@ -74,7 +86,8 @@ void claim_stored_login(Database& database, const LogonCredentials& credentials,
                   "the stored reports of an earlier generation may be another login's, and are "
                   "deleted; reconcile with the trade export"));
   }
-  database.execute_statement("REPLACE INTO login_owners VALUES (?, ?)", username, password_tag);
+  database.execute_statement("REPLACE INTO login_owners VALUES (?, ?, ?)", username, password_tag,
+                             generation.value_or(stored_generation));
 }
 
 }  // namespace kestrel::fix

@@ -157,6 +157,14 @@ void LoginStore::push_deferred_request(const DeferredRequest& request) {
   push_message(kRequestQueue, request.fields, request.arrival_time);
 }
 
+bool LoginStore::has_deferred_request() {
+  bool has_row = false;
+  database_.query_rows(
+      "SELECT 1 FROM deferred_messages WHERE username = ? AND queue = ? LIMIT 1",
+      [&](SQLite::Statement&) { has_row = true; }, row_name_, kRequestQueue);
+  return has_row;
+}
+
 std::optional<DeferredRequest> LoginStore::pop_deferred_request() {
   std::optional<DeferredRequest> request;
   database_.query_rows(

@@ -89,6 +89,7 @@ class LoginStore {
   LoginStore(Database& database, std::string username, WallTime now, AccountScope scope = {});
 
   void push_deferred_request(const DeferredRequest& request);
+  [[nodiscard]] bool has_deferred_request();
   /// Removes and returns the oldest one.
   [[nodiscard]] std::optional<DeferredRequest> pop_deferred_request();
 

@@ -123,7 +123,10 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
   const bool is_rejected_order =
       earlier && earlier->rejection && type == message_type::kNewOrderSingle;
   const bool is_duplicate = is_repeated || (earlier && earlier->is_in_scope);
-  if (!accounts_.has_reconciled() && (is_duplicate || type == message_type::kOrderStatusRequest)) {
+  const bool is_day_known =
+      accounts_.has_reconciled() ||
+      (earlier && earlier->is_in_scope && earlier->account->get_tracker().has_reconciled());
+  if (!is_day_known && (is_duplicate || type == message_type::kOrderStatusRequest)) {
     send_answer(make_unavailable_reject(request));  // The stored day may have ended.
   } else if (type == message_type::kOrderStatusRequest) {
     // The client may be asking about a lost order of today that reuses the ClOrdID.
@@ -165,7 +168,7 @@ void RequestHandler::answer_status_request(const Message& request,
                                            const AccountSet::OwnedRequest& earlier) {
   const std::optional<Order>& order = earlier.order;
   account_ = earlier.account;
-  if (order && order->is_open() && !accounts_.is_current()) {
+  if (order && order->is_open() && !account_->get_tracker().is_current()) {
     send_answer(make_unavailable_reject(request));
     return;
   }
@@ -211,7 +214,9 @@ tl::expected<void, OrderRejection> RequestHandler::check_availability() const {
   if (is_connection_closed_) {
     return tl::unexpected{OrderRejection{OrderRejectCode::kOther, kConnectionClosedText}};
   }
-  if (!accounts_.is_current()) {
+  // A deferred mass cancel waits for every account, and must not cancel a later order.
+  if (!account_->get_tracker().is_current() || !day_confirmer_.is_current() ||
+      (may_have_deferred_requests_ && get_store().has_deferred_request())) {
     return tl::unexpected{convert_reject_reason(RejectReason::kUnavailable)};
   }
   return {};

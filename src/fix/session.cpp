@@ -2,7 +2,6 @@
 
 #include <cstdint>
 
-#include "client/execution_attribution.h"
 #include "fix/login_owner.h"
 
 namespace kestrel::fix {
@@ -55,6 +54,13 @@ void Session::process_slice() {
   request_handler_->process_deferred_requests();
 }
 
+void Session::on_recovery_timeout() {
+  if (AccountSession* const account =
+          day_confirmer_->is_current() ? nullptr : accounts_.find_current_account()) {
+    day_confirmer_->follow_account(account->get_store(), account->get_tracker());
+  }
+}
+
 bool Session::has_pending_cancels() {
   return client_.has_pending_reductions() || accounts_.has_unsent_cancels();
 }
@@ -101,17 +107,14 @@ void Session::on_fix_request(const Message& request, WallTime arrival_time) {
 }
 
 void Session::claim_stored_rows() {
-  std::vector<AccountId> account_ids;
-  Epoch epoch{};
+  std::vector<soup::Grant> grants;
   for (std::size_t index = 0; index < client_.get_account_count(); ++index) {
     if (const std::optional<soup::Grant>& grant = client_.get_grant(index)) {
-      account_ids.push_back(grant->account_id);
-      epoch = grant->epoch;
+      grants.push_back(*grant);
     }
   }
-  if (!account_ids.empty()) {
-    claim_stored_login(context_.adapter.database, credentials_,
-                       get_counter_generation(to_underlying(epoch)), account_ids);
+  if (!grants.empty()) {
+    claim_stored_login(context_.adapter.database, credentials_, grants);
   }
 }
 

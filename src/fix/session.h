@@ -35,6 +35,8 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   }
   /// Runs one slice of the work on stored orders. Requires an engine.
   void process_slice();
+  /// Lets the accounts that have recovered trade without the others.
+  void on_recovery_timeout();
   /// From now on, requests can only reduce orders.
   void on_connection_end() { request_handler_->on_connection_end(); }
   /// See DayConfirmer::on_early_input_end.

@@ -160,6 +160,9 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
   data.get_operator_table().append_genesis_events(genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
+    if (!has_041_rules) {
+      genesis.logins.back().creation_generation.reset();
+    }
   }
   for (Firm& firm : genesis.firms) {
     firm.is_kill_pending = false;

@@ -76,13 +76,18 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
 }
 
 ReferenceData::ReferenceData(const Genesis& genesis)
-    : market_state_{genesis.market}, risk_settings_{genesis.firms} {
+    : generation_{genesis.generation},
+      market_state_{genesis.market},
+      risk_settings_{genesis.firms} {
   market_state_.engine_count = genesis.engine_count;
   for (const Instrument& instrument : genesis.instruments) {
     set_instrument(instrument);
   }
   for (const Login& login : genesis.logins) {
-    logins_.emplace(login.credential.username, login);
+    Login& added = logins_[login.credential.username] = login;
+    if (generation_ == 0) {
+      added.creation_generation = 0;
+    }
   }
   for (const GenesisEvent& event : genesis.reference_events) {
     apply_event({.type = static_cast<EventType>(event.type), .body = event.body});
@@ -97,13 +102,13 @@ void ReferenceData::apply_event(const StreamEvent& event) {
       break;
     case EventType::kCredentialChanged: {
       const auto credential = event.get_body<Credential>();
-      logins_[credential.username].credential = credential;
+      ensure_login(credential.username).credential = credential;
       break;
     }
     case EventType::kAccountBound:
       bind_account(event.get_body<AccountBinding>());
       if (const auto last = event.get_body<LastUnbinding>(); last.firm_id != kDefaultFirm) {
-        logins_[last.binding.username].firm_id = last.firm_id;
+        ensure_login(last.binding.username).firm_id = last.firm_id;
       }
       break;
     case EventType::kMarketChanged:
@@ -174,8 +179,12 @@ void ReferenceData::set_market_state(MarketState market_state) {
   market_state_ = market_state;
 }
 
+Login& ReferenceData::ensure_login(Username username) {
+  return logins_.try_emplace(username, Login{.creation_generation = generation_}).first->second;
+}
+
 void ReferenceData::bind_account(const AccountBinding& binding) {
-  std::vector<AccountId>& account_ids = logins_[binding.username].account_ids;
+  std::vector<AccountId>& account_ids = ensure_login(binding.username).account_ids;
   const std::size_t index = binding.user_ref_index;
   account_ids.resize(std::max(account_ids.size(), index + 1), kNoAccount);
   account_ids[index] = binding.account_id;

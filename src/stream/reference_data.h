@@ -53,9 +53,12 @@ class ReferenceData {
 
  private:
   void set_instrument(const Instrument& instrument);
+  /// Creates the login if it does not exist.
+  Login& ensure_login(Username username);
   void bind_account(const AccountBinding& binding);
   void set_market_state(MarketState market_state);
 
+  std::uint8_t generation_;
   std::vector<Instrument> instruments_;
   boost::unordered_flat_map<std::uint64_t, InstrumentId> instrument_ids_;  // By symbol.
   std::map<Username, Login> logins_;

@@ -42,8 +42,11 @@ std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request) 
 }
 
 std::string encode_grant(const Grant& grant) {
-  const std::string suffix =
+  std::string suffix =
       grant.account_id == kNoAccount ? "" : fmt::format(",{}", to_underlying(grant.account_id));
+  if (grant.login_generation) {
+    suffix += fmt::format(",{}", *grant.login_generation);
+  }
   return fmt::format("{}{},{},{}{}", kGrantPrefix, grant.account_index, to_underlying(grant.epoch),
                      to_underlying(grant.prior_epoch), suffix);
 }
@@ -62,8 +65,11 @@ std::optional<Grant> decode_grant(std::string_view text) {
   }
   std::uint32_t account_id = 0;
   const bool has_account_id = consume_field(text, account_id);
+  std::uint8_t generation = 0;
+  const bool has_generation = has_account_id && consume_field(text, generation);
   return Grant{account_index, Epoch{epoch}, Epoch{prior_epoch},
-               has_account_id ? AccountId{account_id} : kNoAccount};
+               has_account_id ? AccountId{account_id} : kNoAccount,
+               has_generation ? std::optional{generation} : std::nullopt};
 }
 
 }  // namespace kestrel::soup

@@ -34,6 +34,7 @@ struct Grant {
   Epoch epoch{};
   Epoch prior_epoch{};  // Before the first of the consecutive logins with this client token.
   AccountId account_id = kNoAccount;
+  std::optional<std::uint8_t> login_generation;  // Login::creation_generation. Needs `account_id`.
 
   bool operator==(const Grant&) const = default;
 };
@@ -42,7 +43,8 @@ inline constexpr std::string_view kGrantPrefix = "grant=";
 /// The text of a debug packet before the End of Session of a login that was disabled.
 inline constexpr std::string_view kLoginDisabledText = "login_disabled";
 
-/// Returns the text of the debug packet: `grant=INDEX,EPOCH,PRIOR_EPOCH[,ACCOUNT_ID]`, in decimal.
+/// Returns the text of the debug packet, in decimal:
+/// `grant=INDEX,EPOCH,PRIOR_EPOCH[,ACCOUNT_ID[,LOGIN_GENERATION]]`.
 [[nodiscard]] std::string encode_grant(const Grant& grant);
 /// Returns std::nullopt if `text` is not a well-formed grant. Ignores any further fields.
 [[nodiscard]] std::optional<Grant> decode_grant(std::string_view text);

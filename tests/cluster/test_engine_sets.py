@@ -197,17 +197,28 @@ def test_invalid_sets_are_refused(cluster, desk):
     assert fetch_engine_set(desk, 1) == ("all", None)
 
 
-@pytest.mark.xfail(reason="fix-mixed-engine-sets: a FIX login recovers as a whole", strict=True,
-                   raises=AssertionError)
-def test_fix_account_trades_although_its_logins_other_account_needs_the_dead_engine(fix_adapter):
+@pytest.mark.parametrize("account_ids", ["1 2", "2 1"])
+@pytest.mark.parametrize("is_failover", [True, False])
+def test_fix_account_trades_although_its_logins_other_account_needs_the_dead_engine(
+        fix_adapter, account_ids, is_failover):
     cluster = fix_adapter.cluster
     desk = RiskDesk(cluster)
     desk.apply_action("account set-engines 1 0")
-    cluster.passwords["BROKER"] = desk.apply_action("login create BROKER 1 2")["password"]
+    desk.end_day()
+    desk.start_day()
+    cluster.passwords["BROKER"] = desk.apply_action(
+        f"login create BROKER {account_ids}")["password"]
+    if not is_failover:
+        kill_nodes(cluster.get_nodes("engine-1"))
     initiator = fix_adapter.start_initiator("BROKER").wait_for_logon()
-    initiator.enter_order("before", Account=1)
-    kill_nodes([*cluster.get_nodes("engine-1"), cluster.gateways[0]])
+    if is_failover:
+        initiator.enter_order("before", Account=1)
+        kill_nodes([*cluster.get_nodes("engine-1"), cluster.gateways[0]])
     initiator.enter_order("after", Account=1)
+    initiator.send_order("after", Account=1)
+    initiator.expect_message(ExecType=8, OrdRejReason=6)
+    initiator.send_order("other", Account=2)
+    assert "unavailable" in initiator.expect_message(ClOrdID="other", ExecType=8)["Text"]
 
 
 def test_fix_client_trades_while_another_engine_group_is_dead(fix_adapter: Adapter):

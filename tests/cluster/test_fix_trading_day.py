@@ -527,16 +527,18 @@ def test_logon_after_an_abandoned_generation_gets_history_unavailable(fix_adapte
     log_on(fix_adapter, connection.next_number).skip_to_message(Headline="history_unavailable")
 
 
-@pytest.mark.parametrize("account_id, has_stored_owner", [(2, True), (2, False), pytest.param(
-    1, True, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=(
-        "journal/bugs/reused_username_gets_other_firms_fix_messages.md")))])
+@pytest.mark.parametrize("account_id, has_stored_owner, is_generation_skipped", [
+    (2, True, False), (2, False, False), (1, True, False), (1, False, False), (1, True, True)])
 def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, account_id,
-                                               has_stored_owner):
-    def log_on_with_new_login(login_account_id, next_number):
+                                               has_stored_owner, is_generation_skipped):
+    def log_on_with_new_login(login_account_id, next_number, needs_new_generation=False):
+        password = RiskDesk(cluster).fetch_json("login create NEW", login_account_id)["password"]
+        if needs_new_generation:
+            cluster.run_command("down")
+            cluster.run_command("new-generation", "--accept-data-loss")
+            cluster.start_nodes()
         connection = RawConnection(fix_adapter, next_number)
-        connection.username = "NEW"
-        connection.password = RiskDesk(cluster).fetch_json("login create NEW",
-                                                           login_account_id)["password"]
+        connection.username, connection.password = "NEW", password
         connection.send_logon().expect_message(MsgType="A")
         return connection
 
@@ -550,7 +552,7 @@ def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, a
         with contextlib.closing(sqlite3.connect(path)) as database:
             database.execute("DROP TABLE IF EXISTS login_owners")
         fix_adapter.start_process()
-    connection = log_on_with_new_login(account_id, connection.next_number)
+    connection = log_on_with_new_login(account_id, connection.next_number, is_generation_skipped)
     connection.send_message({"MsgType": "2", "BeginSeqNo": 1, "EndSeqNo": 0})
     connection.send_message(make_order("own"))
     messages = []
@@ -576,9 +578,7 @@ def test_login_keeps_its_orders_after_a_password_reset_and_a_new_generation(fix_
         ExecType="F")["ClOrdID"] == "a"
 
 
-@pytest.mark.parametrize("has_stored_account_id", [True, pytest.param(
-    False, marks=pytest.mark.xfail(reason="fix-reused-username: 0.2.0 stored no account id",
-                                   raises=pytest.fail.Exception, strict=True))])
+@pytest.mark.parametrize("has_stored_account_id", [True, False])
 def test_username_of_another_account_gets_no_trade_for_its_old_order(
         fix_adapter, cluster, tmp_path, has_stored_account_id):
     def log_on_with_password(password):
@@ -606,10 +606,6 @@ def test_username_of_another_account_gets_no_trade_for_its_old_order(
             database.execute("DROP TABLE login_owners")
         fix_adapter.start_process()
     connection = log_on_with_password(create_login(2))
-    if not has_stored_account_id:
-        if (report := connection.skip_to_message(ClOrdID="a"))["ExecType"] == "F":
-            pytest.fail(f"another account's execution is reported as {report}")
-        return
     connection.expect_message(Headline="history_unavailable")
     connection.expect_message(Headline="unknown_execution")
     connection.enter_order("b")

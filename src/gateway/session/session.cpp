@@ -168,7 +168,10 @@ ConflictAction Session::on_login_conflict(std::uint8_t account_index) {
 void Session::on_login_decided(const std::optional<soup::Grant>& grant) {
   --pending_grant_count_;
   if (grant && terms_.numbering.run != 0 && !is_accepted_) {
-    soup::append_debug(grant_packets_, soup::encode_grant(*grant));
+    soup::Grant named_grant = *grant;
+    named_grant.login_generation =
+        context_.reference_data.find_login(username)->creation_generation;
+    soup::append_debug(grant_packets_, soup::encode_grant(named_grant));
   }
   mark_dirty();
 }

@@ -36,12 +36,12 @@ TEST_P(NumberedLoginTest, GrantsNameTheEpochBeforeTheClientsConsecutiveLogins) {
     return connect_client(make_numbered_login("BROKER", numbering), GetParam()).receive_packets();
   };
   EXPECT_THAT(log_in({kRun, 1}),
-              ElementsAre("+grant=0,2,1,1", "+grant=1,2,1,2", "login 1", "event S"));
+              ElementsAre("+grant=0,2,1,1,0", "+grant=1,2,1,2,0", "login 1", "event S"));
   EXPECT_THAT(log_in({kRun, 2, true}),
-              ElementsAre("+grant=0,3,1,1", "+grant=1,3,1,2", "login 1", "event S"));
+              ElementsAre("+grant=0,3,1,1,0", "+grant=1,3,1,2,0", "login 1", "event S"));
   start_session();
   EXPECT_THAT(log_in({kRun, 3}),
-              ElementsAre("+grant=0,5,4,1", "+grant=1,4,1,2", "login 1", "event S"));
+              ElementsAre("+grant=0,5,4,1,0", "+grant=1,4,1,2,0", "login 1", "event S"));
 }
 
 TEST_P(NumberedLoginTest, LowerNumberNeverTakesTheAccount) {
@@ -59,7 +59,7 @@ TEST_P(NumberedLoginTest, OnlyATakeoverTakesTheAccountOfAnotherClient) {
   EXPECT_THAT(plain_owner.receive_packets(), ElementsAre("Z", "closed"));
   expect_refused({kRun, 3, true}, owner);
   EXPECT_THAT(connect_client(make_numbered_login("TRADER", {kRun, 4})).receive_packets(),
-              testing::Contains("+grant=0,5,4,1"));
+              testing::Contains("+grant=0,5,4,1,0"));
   EXPECT_THAT(owner.receive_packets(), ElementsAre("Z", "closed"));
 }
 
@@ -77,7 +77,7 @@ TEST_P(NumberedLoginTest, LoginToAKilledAccountGetsAGrantAndEndsTheEarlierSessio
   TestClient earlier = start_numbered_session({kRun, 1}, GetParam());
   change_account(EventType::kAccountKilled, EpochChange{});
   TestClient later = connect_client(make_numbered_login("TRADER", {kRun, 2, true}));
-  EXPECT_THAT(later.receive_packets(), ElementsAre("+grant=0,3,1,1", "login 1", "event S"));
+  EXPECT_THAT(later.receive_packets(), ElementsAre("+grant=0,3,1,1,0", "login 1", "event S"));
   change_account(EventType::kAccountReinstated, EpochChange{});
   EXPECT_THAT(earlier.receive_packets(1100ms), ElementsAre("Z", "closed"));
   EXPECT_THAT(later.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));

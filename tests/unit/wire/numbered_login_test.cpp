@@ -37,6 +37,9 @@ TEST(NumberedLoginTest, GrantIsDecimalAndMayHaveFurtherFields) {
   const Grant named_grant{1, Epoch{3}, Epoch{2}, AccountId{7}};
   EXPECT_EQ(encode_grant(named_grant), "grant=1,3,2,7");
   EXPECT_EQ(decode_grant("grant=1,3,2,7,x"), named_grant);
+  const Grant full_grant{1, Epoch{3}, Epoch{2}, AccountId{7}, 0};
+  EXPECT_EQ(encode_grant(full_grant), "grant=1,3,2,7,0");
+  EXPECT_EQ(decode_grant("grant=1,3,2,7,0,x"), full_grant);
 }
 
 TEST(NumberedLoginTest, MalformedGrantIsRefused) {
