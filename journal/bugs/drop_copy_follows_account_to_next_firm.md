@@ -14,6 +14,11 @@ those that it has stored, and sends News `history_unavailable` for each that has
 account's unsent events, because its fills of the day move with it, but without the old firm's
 [labels](rejects_show_previous_firms_login.md).
 
+Designs for the rest, none of them built: the move's sequence as reference data and as a command to every engine is exact, but `account set-firm`
+then waits for every engine. A wall time needs no engine, but a skewed clock would silently withhold the new firm's own trades. A move count in the
+ledger and the engines is wrong at an engine that is added later. The new firm's operator can read the same events with `orders export` and `trades
+export`, by design, so a complete fix must decide for those too.
+
 Test: `test_drop_copy_reports_an_account_that_left_the_firm_during_its_absence`.
 `test_drop_copy_has_no_event_from_before_its_account_joined` is expected to fail: to withhold those events exactly, the
 move needs a position in each engine's log, which it does not have.

@@ -10,6 +10,6 @@ Cause: Each page with a new stream sequence copied the ledgers of every shard, t
 
 Fix: `FirmDirectory` follows the stream between two pages.
 
-Test: `test_drop_copy_continues_while_another_shards_account_services_are_down`.
+Test: `test_drop_copy_continues_while_another_shards_account_services_are_down`, whose case with a later logon is an expected failure.
 
 Cost: A logon, a change of the firm's accounts, and a gap of over 8,192 events between two pages still need every shard.

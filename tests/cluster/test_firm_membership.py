@@ -209,17 +209,25 @@ def test_firm_cannot_resume_another_clusters_export(start_exchange, tmp_path, op
     assert path.read_text() == text
 
 
-def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange):
+@pytest.mark.parametrize("is_logon_later", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="firm_drop_copy_stops_with_other_shard: a first page needs every shard",
+    raises=TimeoutError, strict=True))])
+def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange,
+                                                                            is_logon_later):
     cluster = start_exchange(options=["--account-services=4"])
     desk = RiskDesk(cluster)
     desk.run_command("firm create OWN")
     desk.run_command("account set-firm 2 OWN")
     cluster.passwords["copy"] = desk.create_operator("copy", "viewer", "OWN").token
+    other_shard = [cluster.nodes[f"account-service-{index}"] for index in (1, 3)]
     with contextlib.closing(DropCopy(cluster)) as server:
+        if is_logon_later:
+            kill_nodes(other_shard)
         copy = log_on(server, login="copy")
         open_session(cluster, 2).enter_order(1)
         copy.skip_to_message(ExecType=0)
-        kill_nodes([cluster.nodes[f"account-service-{index}"] for index in (1, 3)])
+        if not is_logon_later:
+            kill_nodes(other_shard)
         open_session(cluster, 4).execute_order(1, side="S")
         copy.skip_to_message(ExecType="F")
 
