@@ -44,7 +44,7 @@ TEST_F(InitTest, BrokerLoginsCoverEachAccountOnce) {
         load_genesis(directory_ / profile / "genesis.bin", kMaxEngineCount).value();
     std::set<Username> usernames;
     std::vector<int> broker_counts(account_count);
-    for (const auto& [credential, account_ids, firm_id] : genesis.logins) {
+    for (const auto& [credential, account_ids, firm_id, generation] : genesis.logins) {
       usernames.insert(credential.username);
       ASSERT_LE(account_ids.size(), 250U);
       for (const AccountId account_id : account_ids) {
