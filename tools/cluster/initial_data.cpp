@@ -37,6 +37,7 @@ Result<std::vector<InstrumentListing>> build_instruments(const Profile& profile,
     return load_instruments(options.instruments_path, profile.engine_count);
   }
   std::vector<InstrumentListing> instruments;
+  instruments.reserve(options.instruments.size());
   for (const Instrument& instrument : options.instruments) {
     instruments.push_back({instrument});
   }
