@@ -7,7 +7,17 @@
 namespace kestrel::admin {
 namespace {
 
-constexpr Duration kClockAuthenticationTimeout = 100ms;
+constexpr Duration kOptionalReadTimeout = 100ms;
+
+/// Returns the result of `read`, whose calls of `reader` fail after kOptionalReadTimeout.
+auto read_with_timeout(ClusterReader& reader, const auto& read) {
+  reader.set_cancellation([deadline = read_clocks().monotonic + kOptionalReadTimeout] {
+    return read_clocks().monotonic >= deadline;
+  });
+  auto result = read();
+  reader.set_cancellation({});
+  return result;
+}
 
 bool is_admin_token(const Deployment& deployment, std::string_view token) {
   return contains_token(list_admin_tokens(deployment), token);
@@ -34,13 +44,16 @@ ApiResult<> check_account_firm(Call& call, AccountId account_id) {
              : make_unknown_account_error(account_id);
 }
 
+std::optional<AccountId> find_first_account(const ReferenceData& data, const Username& username) {
+  const Login* const login = data.find_login(username);
+  return login != nullptr && !login->account_ids.empty() ? std::optional{login->account_ids.front()}
+                                                         : std::nullopt;
+}
+
 ApiResult<> check_login_firm(Call& call, const Username& username) {
   std::optional<AccountId> account_id;
-  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    if (const Login* login = data.find_login(username); login && !login->account_ids.empty()) {
-      account_id = login->account_ids.front();
-    }
-  }));
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data(
+      [&](const ReferenceData& data) { account_id = find_first_account(data, username); }));
   const auto result = account_id ? check_account_firm(call, *account_id) : ApiResult<>{};
   const bool is_unknown =
       !account_id || (!result && result.error().kind.http_status == kUnknownAccount.http_status);
@@ -69,12 +82,45 @@ ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
   return false;
 }
 
+/// Returns false if the account service does not answer in time.
+bool is_foreign_account(AccountId account_id, FirmId firm_id, ClusterReader& reader) {
+  const auto snapshot =
+      read_with_timeout(reader, [&] { return reader.fetch_ledger(account_id, Sequence{}); });
+  return snapshot ? snapshot->ledger.firm_id != firm_id
+                  : snapshot.error().kind.http_status == kUnknownAccount.http_status;
+}
+
+/// Returns whether `values` lacks a subject of the firm of `caller`. It has no read barrier,
+/// which would wait for an import, so the result can be stale and must not refuse the action.
+bool lacks_own_subject(const Endpoint& endpoint, const ApiResult<Json>& values,
+                       const Caller& caller, ClusterAccess& cluster, ClusterReader& reader) {
+  const auto arguments = values.and_then(
+      [&](const Json& object) { return Arguments::parse(endpoint.parameters, object); });
+  if (!arguments) {
+    return true;
+  }
+  // The first parameter of each control that a firm's operator may issue is its subject.
+  const Parameter& subject = endpoint.parameters.front();
+  if (std::holds_alternative<FirmName>(subject.prototype)) {
+    return arguments->find_value<FirmName>(subject.name) != caller.firm_name;
+  }
+  std::optional<AccountId> account_id = arguments->find_value<AccountId>("account_id");
+  if (const auto username = arguments->find_value<Username>("username")) {
+    std::ignore = cluster.visit_reference_data(reader, Sequence{}, [&](const ReferenceData& data) {
+      account_id = find_first_account(data, *username);
+    });
+  }
+  return !account_id || is_foreign_account(*account_id, caller.firm_id, reader);
+}
+
 /// A control can first wait for reads, which an import delays. The sequencer stops trading
 /// meanwhile only if it knows of the control.
-void announce_control(const Endpoint& endpoint, const Operator& caller, ClusterAccess& cluster) {
-  if (endpoint.is_urgent() && check_permission(endpoint, caller)) {
-    cluster.announce_urgent_action();
-  }
+bool needs_announcement(const Endpoint& endpoint, const ValueReader& read_values,
+                        const Caller& caller, ClusterAccess& cluster, ClusterReader& reader) {
+  // A kill switch must not wait for an account service.
+  return endpoint.is_urgent() && check_permission(endpoint, caller) &&
+         (!caller.has_firm() || endpoint.is_kill_switch() ||
+          !lacks_own_subject(endpoint, read_values(), caller, cluster, reader));
 }
 
 }  // namespace
@@ -86,9 +132,11 @@ bool is_issued_token(const Deployment& deployment, std::string_view token) {
 }
 
 ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRequest& request,
-                                      ClusterAccess& cluster) {
+                                      const ValueReader& read_values, ClusterAccess& cluster) {
   if (is_admin_token(cluster.get_initial_deployment(), request.token)) {
-    announce_control(endpoint, Caller{}, cluster);
+    if (endpoint.is_urgent()) {
+      cluster.announce_urgent_action();
+    }
     return Caller{};
   }
   std::optional<Caller> caller;
@@ -100,20 +148,16 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
   const auto reader = cluster.acquire_reader();
   KESTREL_RETURN_IF_ERROR(reader);
   KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
-  if (caller) {
-    announce_control(endpoint, *caller, cluster);
+  if (caller && needs_announcement(endpoint, read_values, *caller, cluster, **reader)) {
+    cluster.announce_urgent_action();
   }
   // `action time` precedes each control and reveals only a clock, so it does not wait for an
   // import.
   const bool has_bounded_wait = caller && endpoint.group_name == "action";
-  if (has_bounded_wait) {
-    (*reader)->set_cancellation([deadline = read_clocks().monotonic + kClockAuthenticationTimeout] {
-      return read_clocks().monotonic >= deadline;
-    });
-  }
   if (!caller || !endpoint.is_kill_switch()) {
-    const auto sequence = (*reader)->fetch_last_sequence();
-    (*reader)->set_cancellation({});
+    const auto fetch_sequence = [&] { return (*reader)->fetch_last_sequence(); };
+    const auto sequence =
+        has_bounded_wait ? read_with_timeout(**reader, fetch_sequence) : fetch_sequence();
     if (!sequence && has_bounded_wait) {
       return *caller;
     }

@@ -8,10 +8,14 @@ namespace kestrel::admin {
 /// Returns whether `token` is an admin token, or one that this cluster has issued. Never waits.
 [[nodiscard]] bool is_issued_token(const Deployment& deployment, std::string_view token);
 
+/// Returns the arguments of an action. It is called only for a known token.
+using ValueReader = std::function<ApiResult<Json>()>;
+
 /// Returns the holder of the token of `request`, or kUnauthorized if a revocation has returned
 /// before this call. A kill switch avoids that read, because the sequencer refuses it then.
 [[nodiscard]] ApiResult<Caller> authenticate_caller(const Endpoint& endpoint,
                                                     const ReceivedRequest& request,
+                                                    const ValueReader& read_values,
                                                     ClusterAccess& cluster);
 
 [[nodiscard]] ApiResult<> check_permission(const Endpoint& endpoint, const Operator& caller);

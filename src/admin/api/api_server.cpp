@@ -218,7 +218,8 @@ HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
 
 ApiResult<Caller> ApiServer::authenticate_request(const Endpoint& endpoint,
                                                   const ReceivedRequest& request) {
-  auto caller = authenticate_caller(endpoint, request, cluster_);
+  const auto read_values = [&] { return read_action_values(endpoint, request); };
+  auto caller = authenticate_caller(endpoint, request, read_values, cluster_);
   if (!caller && caller.error().kind.http_status == kUnauthorized.http_status) {
     record_unauthorized_action(endpoint, request);
   }
