@@ -190,7 +190,11 @@ inline void AccountTable::apply_response(const EngineResponse& response) {
 
 [[gnu::noinline]] void AccountTable::record_unreported_reject(const EngineResponse& response) {
   const OrderResponse& message = response.message;
-  if (message.outcome != Outcome::kRejected || rejects_ == nullptr) {
+  // As in a session, only a request that uses up an order id has a reject of its own.
+  const bool has_own_order_id = message.order_id != OrderId{} &&
+                                message.completed_request != MessageType::kCancelRequest &&
+                                message.completed_request != MessageType::kModifyRequest;
+  if (message.outcome != Outcome::kRejected || !has_own_order_id || rejects_ == nullptr) {
     return;
   }
   const Instrument* const instrument =
