@@ -79,6 +79,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [A compact log, appended to a ring](log-ring.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)
 - [Compressing the log](log-compression.md)
+- [Writing fewer bytes](written-bytes.md)
 - [Commit latency in fsync mode](fsync-commit.md)
 - [Checkpoints without a stall](incremental-checkpoints.md)
 
@@ -117,6 +118,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [The tail at 3M orders/s](long-stalls.md)
 - [Where the time goes](time-budget.md)
 - [The cost of an order in a backlog](backlog-cost.md)
+- [An engine's long steps, and its cost for each request](engine-steps.md)
+- [The steps of a gateway's event loop](gateway-steps.md)
 - [The memory layout of a gateway's accounts and orders](gateway-layout.md)
 - [Traffic that the cluster was not placed for](uneven-traffic.md)
 - [What binds at 6M orders/s, and on sockets](capacity.md)

@@ -56,7 +56,7 @@ The other changes together, against the reserve alone:
 | `requote-waves` | 1,016, 1,029, 1,065 | 791, 918, 946 | 1,903, 1,908, 1,992 | 1,622, 1,862, 1,914 | 2.9, 3.1, 3.3 to 2.6, 2.7, 3.2 | 6.0, 6.5, 6.9 to 5.3, 5.9, 6.8 |
 | `cancel-waves` | 937, 1,093, 1,041 | 834, 994, 1,005 | 1,841, 2,035, 1,948 | 1,741, 2,017, 2,048 | 2.8, 3.2, 2.9 to 2.6, 3.1, 3.4 | 6.0, 6.7, 6.0 to 5.7, 6.7, 7.8 |
 
-Requests cost 3 to 22% less, with a median of 11%. Responses and the stream cost more in six pairs of nine, by up to 130 ns, so all input gains a median of 4%. The first two
+Requests cost 3 to 22% less, with a median of 11%. Responses and the stream cost more in seven pairs of nine, by 1 to 132 ns, so all input gains a median of 4%. The first two
 pairs of `hot-instrument` ran under `perf`. The tails of these runs are the machine's.
 
 `node_benchmark`, in ns a request, as the median of three in each of two alternating rounds:

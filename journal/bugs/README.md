@@ -5,66 +5,46 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [abandoned-takeover](abandoned-takeover.md): a delayed takeover that its client has abandoned takes the account from a later client
-- [account_show_reports_canceled_orders](account_show_reports_canceled_orders.md): `account show` counts an order after its confirmed cancel
-- [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
 - [bench-feed-loss](bench-feed-loss.md): the bench's subscriber misses live feed messages at 3M orders/s
 - [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
-- [break_closes_twice_killed_session](break_closes_twice_killed_session.md): A trade break closes the session of an account that was killed twice
-- [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
-- [deleted_audit_lines_are_not_restored](deleted_audit_lines_are_not_restored.md): `audit list` silently omits an action whose lines were removed from that node's file
 - [drop_copy_stops_at_open_with_engine_down](drop_copy_stops_at_open_with_engine_down.md): An engine that is down at the open stops the drop copy of every other engine
 - [ended_day_export_changes](ended_day_export_changes.md): Two order exports of one closed day differ
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
-- [fix-accepted-order-not-live](fix-accepted-order-not-live.md): An order that was live is reported as Rejected if its answer is lost and it then closes unfilled
-- [fix-mixed-engine-sets](fix-mixed-engine-sets.md): a FIX account cannot trade while another account of its login awaits a dead engine
 - [fix-resend-clock-step](fix-resend-clock-step.md): After a clock step, a resend whose original never arrived can enter the next day
-- [handover_to_stalled_disk_stops_orders](handover_to_stalled_disk_stops_orders.md): If the backups' disks stall just after the leader's, a handover stops orders for a whole sync
-- [import_refuses_credit_reallocation](import_refuses_credit_reallocation.md): An updating import cannot move credit between accounts of a firm at its limit
-- [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): The target of 20 µs at p99 is missed
-- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving
-- [library_switches_account_after_unbind](library_switches_account_after_unbind.md): after a login's account is replaced, a library continues on the other account
-- [listing_reference_price_is_discarded](listing_reference_price_is_discarded.md): A listing's `reference_price` is discarded if it has a band
 - [lost_account_service_disks_block_trading](lost_account_service_disks_block_trading.md): With a trimmed journal, the loss of all of a shard's disks stops its logins
-- [market_depth_shows_canceled_order](market_depth_shows_canceled_order.md): `market depth` shows a canceled order, from a deposed leader
-- [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
-- [order-record-gap](order-record-gap.md): A full order record drops events, although the archive has room
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [plain-overload](plain-overload.md): a plain client's cancel waits behind its own unread orders
-- [polling_subscriber_never_current](polling_subscriber_never_current.md): a subscriber without live packets is almost never current on a busy feed
-- [rejects_list_claims_to_be_complete](rejects_list_claims_to_be_complete.md): `orders rejects` lacks an engine's reject, yet claims to be complete
-- [remote_subscriber_cannot_join_feed](remote_subscriber_cannot_join_feed.md): A subscriber on another host cannot open the multicast feed from `market feeds --json`
-- [repeated_firm_kill_becomes_the_venues](repeated_firm_kill_becomes_the_venues.md): A firm cannot end its own kill once the venue has repeated it
-- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stays `failed` after a transient read error of its log
 - [request-id-capacity](request-id-capacity.md): After 4 million chosen request ids, every further one but a kill's is refused
-- [request-id-is-secret](request-id-is-secret.md): The repeat of a request id returns its password or token
 - [seed-153810](seed-153810.md): a link that breaks just after a slow period is relayed late
-- [set_balance_counts_fill_twice](set_balance_counts_fill_twice.md): `set-balance` counts an order twice in the firm's credit
 - [slow-gateway](slow-gateway.md): a gateway that lacks CPU time keeps its sessions
 - [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day can get `stale_order`
 - [superseded-in-doubt](superseded-in-doubt.md): An action gets `superseded` although no later one exists
-- [survivor_reboot_blocks_group](survivor_reboot_blocks_group.md): With one replica down, a reboot of a second blocks the group
-- [timed_call_never_ends_in_new_generation](timed_call_never_ends_in_new_generation.md): A volatility call or a timed call never ends in a new generation
 - [upgrade_forgets_last_price](upgrade_forgets_last_price.md): The upgrade from 0.3.1 forgets the last trade prices
 
 ## Partly fixed
 
+- [account_show_reports_canceled_orders](account_show_reports_canceled_orders.md): `account show` counts an order after its confirmed cancel
+- [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
+- [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
 - [drop_copy_follows_account_to_next_firm](drop_copy_follows_account_to_next_firm.md): A drop copy silently lost the trades of an account that left the firm
 - [firm_drop_copy_stops_with_other_shard](firm_drop_copy_stops_with_other_shard.md): A firm's drop copy stopped while another shard's account services were down
+- [fix-accepted-order-not-live](fix-accepted-order-not-live.md): An order that was live is reported as Rejected if its answer is lost and it then closes unfilled
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [https_delays_drop_copy](https_delays_drop_copy.md): With https admin URLs, idle drop copy sessions used all CPUs
 - [import_blocks_kill](import_blocks_kill.md): An import delayed kills and limits while trading continued
-- [instrument_import_lists_one_invalid_row](instrument_import_lists_one_invalid_row.md): a refused `instrument import` names only its first invalid row
+- [import_refuses_credit_reallocation](import_refuses_credit_reallocation.md): An updating import cannot move credit between accounts of a firm at its limit
+- [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
 - [lagging_journal_grows_sequencer_memory](lagging_journal_grows_sequencer_memory.md): A lagging trade journal grew the sequencer's memory without back-pressure or an alert
+- [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
 - [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
-- [reused_username_gets_other_firms_fix_messages](reused_username_gets_other_firms_fix_messages.md): After a restore, another firm's FIX login gets the first firm's orders
+- [request-id-is-secret](request-id-is-secret.md): The repeat of a request id returns its password or token
+- [venue_retry_without_row_applies_twice](venue_retry_without_row_applies_twice.md): The venue's retry of a firm's lost transfer applied twice at a node without its audit row
 
 ## Inherent limits
 
@@ -78,6 +58,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K36](K36.md): An election waits for both remaining disks
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
+- [survivor_reboot_blocks_group](survivor_reboot_blocks_group.md): With one replica down, a reboot of a second blocks the group
 
 ## Only with data of an earlier release
 
@@ -91,8 +72,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Fixed
 
 - [abandoned-early-order](abandoned-early-order.md): the checker reported a logged order as lost
+- [abandoned-takeover](abandoned-takeover.md): a delayed takeover that its client has abandoned takes the account from a later client
 - [abandoned_open_file_fails_verification](abandoned_open_file_fails_verification.md): A sequencer replica kept an abandoned open journal file, and failed verification
 - [aborting_entry_blocks_backup_and_new_generation](aborting_entry_blocks_backup_and_new_generation.md): An entry that crashed an engine also crashed `backup` and `new-generation`
+- [account_list_mixes_sequences](account_list_mixes_sequences.md): `account list` showed one half of a credit move
 - [account_services_load_stale_shard_checkpoint](account_services_load_stale_shard_checkpoint.md): Going from four account services to two and back stopped every account
 - [account_services_never_reread_checkpoints](account_services_never_reread_checkpoints.md): After a transient read error at their start, both account services stayed `recovering`
 - [account_show_mixes_engine_states](account_show_mixes_engine_states.md): `account show` reported an exposure that the account never had
@@ -142,10 +125,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [break_after_restore_leaves_exposure](break_after_restore_leaves_exposure.md): A break after a restore leaves a false exposure in queries
 - [break_closes_killed_session](break_closes_killed_session.md): A trade break closed a killed account's session
+- [break_closes_twice_killed_session](break_closes_twice_killed_session.md): A trade break closes the session of an account that was killed twice
 - [break_erases_whole_auction](break_erases_whole_auction.md): Breaking an auction's last match erased the whole auction from prices, depth and the libraries' books
 - [break_keeps_gross_firm_credit](break_keeps_gross_firm_credit.md): A trade break did not return a gross account's firm credit
 - [break_limit_error_names_instruments](break_limit_error_names_instruments.md): The limit of trade breaks was reported as that of instruments
 - [break_of_earlier_day_after_migration](break_of_earlier_day_after_migration.md): After the upgrade from 0.1.0, `trades break` voids a match of an earlier day
+- [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
@@ -158,6 +143,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [checker-earlier-engine-set](checker-earlier-engine-set.md): `kestrel bench --config` reports a P2 violation for an account whose engine set precedes the checked stream
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [checkpoint-stream-gap](checkpoint-stream-gap.md): each checkpoint of the sequencer interrupted the trade stream
+- [checkpoint_copies_reference_events_at_once](checkpoint_copies_reference_events_at_once.md): after large imports, each checkpoint stalled all sequencer replicas
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-10](clients-10.md): a resent Replace got a Canceled for shares that had executed
@@ -228,6 +214,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [delayed_import_overwrites_later_creation](delayed_import_overwrites_later_creation.md): A retried import overwrote what a later import had created
 - [delayed_market_uncross_ends_later_call](delayed_market_uncross_ends_later_call.md): A delayed `market uncross` ended an instrument's later call
 - [delayed_set_firm_undoes_later_one](delayed_set_firm_undoes_later_one.md): A delayed `account set-firm` undid another account's later one
+- [deleted_audit_lines_are_not_restored](deleted_audit_lines_are_not_restored.md): `audit list` silently omits an action whose lines were removed from that node's file
 - [delist_during_mass_cancel_crashes_gateway](delist_during_mass_cancel_crashes_gateway.md): Delisting a symbol crashed a gateway that had a waiting Mass Cancel for it
 - [delisted_symbol_reported_as_trading](delisted_symbol_reported_as_trading.md): After a failover, the libraries reported a delisted symbol as trading
 - [departures-1](departures-1.md): an applied cancel waited for an unrelated engine
@@ -278,6 +265,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [export_through_void_sequence_succeeds](export_through_void_sequence_succeeds.md): A void sequence was accepted as an upper bound
 - [failed_archive_is_audited_as_applied](failed_archive_is_audited_as_applied.md): A failed `orders archive` was audited as applied
 - [failover-storm](failover-storm.md): failovers on starved CPUs feed on themselves
+- [failover_of_busy_account_reads_journal](failover_of_busy_account_reads_journal.md): a gateway's crash cost 250 to 375 ms if it had one of the busiest accounts
 - [feed-previous-session](feed-previous-session.md): a replica with a new disk does not serve the previous day's feed
 - [feed_client_never_catches_up](feed_client_never_catches_up.md): a subscriber of a large, busy book repeated its snapshot without end
 - [filtered_mass_cancels_stall_engine](filtered_mass_cancels_stall_engine.md): One account's filtered Mass Cancels stalled an engine, and another account's kill, for 20 s
@@ -312,6 +300,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-logon-after-close](fix-logon-after-close.md): a FIX Logon directly after a close was refused
 - [fix-mass-event](fix-mass-event.md): an event for many FIX sessions stopped all output for seconds
 - [fix-missed-resume](fix-missed-resume.md): a FIX client never learned that a halt had ended
+- [fix-mixed-engine-sets](fix-mixed-engine-sets.md): a FIX account cannot trade while another account of its login awaits a dead engine
 - [fix-next-expected-number](fix-next-expected-number.md): the FIX adapter accepted NextExpectedMsgSeqNum and ignored it
 - [fix-no-rollback](fix-no-rollback.md): An upgraded FIX adapter's database could not be given back to the previous release
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
@@ -339,6 +328,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
 - [gross-mode-credit](gross-mode-credit.md): `account set-mode gross` raises a firm's credit above its limit
+- [handover_to_stalled_disk_stops_orders](handover_to_stalled_disk_stops_orders.md): If the backups' disks stall just after the leader's, a handover stops orders for a whole sync
 - [handovers-1](handovers-1.md): a login that was sent after a gateway's pause was dated by its connect
 - [heartbeats-1](heartbeats-1.md): a fast FIX Logon kept the orders of cancel on disconnect while another engine was down
 - [heartbeats-2](heartbeats-2.md): FIX Logons with a reset and many undelivered reports stopped the adapter for seconds
@@ -368,6 +358,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [initiators-7](initiators-7.md): a balance query during a day roll kept explicit order ids from restarting
 - [initiators-9](initiators-9.md): a client that polled once a second never logged in over rings
 - [instrument_add_selects_inactive_engine](instrument_add_selects_inactive_engine.md): `instrument add` refused valid symbols after `add-engine`
+- [instrument_import_lists_one_invalid_row](instrument_import_lists_one_invalid_row.md): a refused `instrument import` names only its first invalid row
 - [intact_standby_fails_verification](intact_standby_fails_verification.md): `journal summary --verify` calls an intact standby corrupt
 - [interrupt_corrupts_python_book](interrupt_corrupts_python_book.md): a KeyboardInterrupt in `poll_events` left a wrong book that was current
 - [interrupted_promotion_keeps_admin_token](interrupted_promotion_keeps_admin_token.md): An interrupted promotion leaves a cluster that accepts the old `admin_token`
@@ -406,6 +397,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [large_import_stops_audit_copies](large_import_stops_audit_copies.md): One large import stopped the copying of an audit file
 - [late-issue-time](late-issue-time.md): a reinstatement that read the clock late undid a later kill
 - [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
+- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving
 - [latin1_client_order_id_is_corrupted](latin1_client_order_id_is_corrupted.md): The drop copy and the rebuild changed a ClOrdID that was no UTF-8
 - [leader-link-1](leader-link-1.md): An engine leader that received nothing cost 1.6 s of expired orders
 - [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
@@ -436,6 +428,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [libraries-outage-reclaim](libraries-outage-reclaim.md): after a sequencer outage, a client took its account back from a later login
 - [libraries-slow-handler](libraries-slow-handler.md): a slow application was disconnected during a burst of executions
 - [library-foreign-execution](library-foreign-execution.md): both client libraries resolved an order with another order's execution
+- [library_switches_account_after_unbind](library_switches_account_after_unbind.md): after a login's account is replaced, a library continues on the other account
 - [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
 - [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
 - [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
@@ -445,6 +438,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [links-9](links-9.md): during an outage at a new day's first FIX logon, yesterday's order was described as today's
 - [listed_symbol_missing_at_day_start](listed_symbol_missing_at_day_start.md): at `day start` a book was current with half a directory
 - [listing_error_crashes_sequencer](listing_error_crashes_sequencer.md): A failed listing ended a starting sequencer replica with SIGSEGV or SIGABRT
+- [listing_reference_price_is_discarded](listing_reference_price_is_discarded.md): A listing's `reference_price` is discarded if it has a band
 - [log-time-jump](log-time-jump.md): The log time jumped by an hour at a leader change
 - [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
@@ -463,6 +457,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [markers-3](markers-3.md): the changelog omitted breaking changes
 - [markers-4](markers-4.md): the sequence that `restore` printed was refused as void
 - [markers-5](markers-5.md): an export's checkpoint did not resume after a restore
+- [market_depth_shows_canceled_order](market_depth_shows_canceled_order.md): `market depth` shows a canceled order, from a deposed leader
 - [market_halt_closes_all_sessions](market_halt_closes_all_sessions.md): `market halt` stalled a gateway for seconds, and cancel on disconnect fired
 - [mass-cancel-split](mass-cancel-split.md): orders can execute after a client's Mass Cancel has begun to cancel others
 - [mass_cancel_during_auction_crashes_engine](mass_cancel_during_auction_crashes_engine.md): A Mass Cancel, kill or disconnect during an auction aborted every replica of the engine
@@ -499,6 +494,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [ops-4](ops-4.md): two restores repeated match numbers if the nodes could not write beside the cluster directory
 - [ops-6](ops-6.md): `new-generation --genesis` installed the files of an abandoned attempt
 - [order-before-day-start](order-before-day-start.md): an order of the new day was accepted before System Event `S`
+- [order-record-gap](order-record-gap.md): A full order record drops events, although the archive has room
 - [order_export_cursor_reads_other_firm](order_export_cursor_reads_other_firm.md): An edited export cursor showed another firm's orders
 - [order_export_has_raw_client_bytes](order_export_has_raw_client_bytes.md): a ClOrdID put invalid UTF-8 and control bytes into the CSV order export
 - [order_id_repeats_after_rebuild](order_id_repeats_after_rebuild.md): A rebuilt adapter repeated the OrderID of a rejected order
@@ -517,6 +513,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [password-key-change](password-key-change.md): a new `password_key` left a healthy cluster without a working login
 - [password_reset_deletes_fix_reports](password_reset_deletes_fix_reports.md): A password reset around a new generation deletes the same firm's FIX reports
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
+- [polling_subscriber_never_current](polling_subscriber_never_current.md): a subscriber without live packets is almost never current on a busy feed
 - [position-later-cancel](position-later-cancel.md): a later Cancel admits a held order under a position limit
 - [position-limit-login-grows-with-day](position-limit-login-grows-with-day.md): a limited account's login reads its whole day
 - [position-limit-waits-for-stalled-disks](position-limit-waits-for-stalled-disks.md): a limited account's login waits for the sequencer's disks
@@ -574,10 +571,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [refills-4](refills-4.md): the manual misdescribed a raise of the rate limit just after a reduction
 - [refused_action_applies_later](refused_action_applies_later.md): An action applied after its id was refused with a code
 - [refused_drop_copy_logon_ends_session](refused_drop_copy_logon_ends_session.md): a refused drop copy Logon ended the login's working session
+- [rejects_list_claims_to_be_complete](rejects_list_claims_to_be_complete.md): `orders rejects` lacks an engine's reject, yet claims to be complete
 - [rejects_show_previous_firms_login](rejects_show_previous_firms_login.md): A firm saw the username of another firm's login
 - [relisted_symbol_listed_twice](relisted_symbol_listed_twice.md): `market prices` listed a symbol twice after it was relisted on the same engine
 - [relisted_symbol_shows_void_controls](relisted_symbol_shows_void_controls.md): A relisted symbol showed controls that did not apply
 - [remote-log-trimmed](remote-log-trimmed.md): a slow load machine loses the engines' logs, and the bench fails
+- [remote_subscriber_cannot_join_feed](remote_subscriber_cannot_join_feed.md): A subscriber on another host cannot open the multicast feed from `market feeds --json`
 - [rename_error_deletes_order_record](rename_error_deletes_order_record.md): A failed rename deleted a file of the order record
 - [renewal-needs-account-service](renewal-needs-account-service.md): a renewal stops a logged-in account while no account service runs
 - [renewals-1](renewals-1.md): a sequencer's leader change revived an order that an end marker declared dead
@@ -587,11 +586,13 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [repeat_by_another_operator_is_refused](repeat_by_another_operator_is_refused.md): The repeat of a pending action got `request_id_conflict`
 - [repeated-import-and-roll](repeated-import-and-roll.md): step 6 of a new generation omitted what an import and a day start need
 - [repeated_daily_job_starts_call](repeated_daily_job_starts_call.md): the manual's daily jobs could not be repeated
+- [repeated_firm_kill_becomes_the_venues](repeated_firm_kill_becomes_the_venues.md): A firm cannot end its own kill once the venue has repeated it
 - [repeated_uncross_has_later_result](repeated_uncross_has_later_result.md): A repeated `instrument uncross` returned a later auction's result
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
 - [replace-count](replace-count.md): `account show` counted an order twice during its Replace
 - [replace_after_auction_is_refused](replace_after_auction_is_refused.md): A Replace that fitted got `replace_not_allowed` if it raced the end of an auction
 - [replayed-login-order](replayed-login-order.md): `new-generation` granted a login that the sequencer had refused
+- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stays `failed` after a transient read error of its log
 - [replicas-1](replicas-1.md): The log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): An empty group's markers marked the restored logs as damaged
 - [replicas-4](replicas-4.md): A start without the data directory destroyed a crashed replica's marker
@@ -637,6 +638,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [retired_operator_token_becomes_admin](retired_operator_token_becomes_admin.md): with `--config`, a retired token became `admin_token`
 - [retry_after_promotion_is_refused](retry_after_promotion_is_refused.md): The repeat of a surviving action was refused in the next generation
 - [reused-replace-number](reused-replace-number.md): a request that reused an ignored Replace's number got no reply
+- [reused_username_gets_other_firms_fix_messages](reused_username_gets_other_firms_fix_messages.md): After a restore, another firm's FIX login gets the first firm's orders
 - [risk-1](risk-1.md): a sell or a Replace that fitted was canceled with `K` or refused
 - [risk-11](risk-11.md): a killed account's login got false answers
 - [risk-13](risk-13.md): with a long `channel.heartbeat_interval`, an idle cluster rejected orders as `expired`
@@ -671,6 +673,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [second_kill_crashes_engine_in_restatement](second_kill_crashes_engine_in_restatement.md): Two kills around a login during a halted auction crashed every replica of the engine
 - [security_status_delays_fix_reports](security_status_delays_fix_reports.md): SecurityStatus delayed every FIX report by 9 s
 - [self_trade_starts_volatility_call](self_trade_starts_volatility_call.md): An order whose only match was forbidden started a volatility call
+- [set_balance_counts_fill_twice](set_balance_counts_fill_twice.md): `set-balance` counts an order twice in the firm's credit
+- [set_firm_reads_every_login](set_firm_reads_every_login.md): `account set-firm` stalled all sequencer replicas for 270 ms at a million logins
 - [set_firm_stalls_sequencer](set_firm_stalls_sequencer.md): `account set-firm` on chained logins stopped the market for 30 s
 - [shed-after-drain](shed-after-drain.md): the C++ library refused orders for up to 250 ms after its backlog had drained
 - [sides-1](sides-1.md): a Mass Cancel from before End of Session canceled the other login's later orders
@@ -722,6 +726,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [superseded-close](superseded-close.md): an earlier `day start` refused an emergency close
 - [systemd_standby_is_not_promoted](systemd_standby_is_not_promoted.md): The documented promotion refuses a standby that ran under the shipped systemd unit
 - [tests-under-stalls](tests-under-stalls.md): tests failed if a process stalled
+- [timed_call_never_ends_in_new_generation](timed_call_never_ends_in_new_generation.md): A volatility call or a timed call never ends in a new generation
 - [tls_partial_record_disables_timeout](tls_partial_record_disables_timeout.md): a FIX session that lost its link within a TLS record never timed out
 - [tokens-1](tokens-1.md): one FIX login's fill was also a Trade of another login's lost order
 - [tokens-2](tokens-2.md): an order sent to a paused FIX adapter before a day roll executed on the next day
@@ -759,7 +764,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [upgrades-7](upgrades-7.md): a corrupt audit line of an earlier release was listed as valid
 - [upgrades-8](upgrades-8.md): `cluster restart` could not apply a new admin token
 - [upgrades-9](upgrades-9.md): a refused export named a void sequence, and left a file that blocked the next one
-- [venue_retry_without_row_applies_twice](venue_retry_without_row_applies_twice.md): The venue's retry of a firm's lost transfer applied twice at a node without its audit row
 - [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
