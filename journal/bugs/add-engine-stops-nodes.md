@@ -1,6 +1,6 @@
 # A node that was not restarted after `add-engine` stops at the next `day start`
 
-Status: fixed
+Status: fixed for a node that answers within 500 ms. One that does not, or runs 0.4.0, still stops.
 
 Found by: the project's records.
 

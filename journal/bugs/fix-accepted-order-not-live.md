@@ -16,6 +16,6 @@ or if another order of that day has the number. Otherwise it is Done for Day, wh
 orders for a fence; both are reported as closed, with the right executed quantity and `not_live_after_reconnect`.
 
 Test: `test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected`, for a close, a roll and a cancel by the desk.
-`test_order_that_the_desk_canceled_is_not_reported_as_expired` is an expected failure.
+`test_order_that_the_desk_canceled_is_not_reported_as_expired` and `test_applied_replace_whose_answer_is_lost_is_not_refused` are expected failures.
 
-Cost: An order that reached no engine is Done for Day instead of Rejected if a later one did, or if its day has passed.
+Cost: An order that reached no engine is Done for Day instead of Rejected if a later one did, if its day has passed, or if an earlier schema stored it without a generation.

@@ -1,6 +1,6 @@
 # import_blocks_kill: An import delayed kills and limits while trading continued
 
-Status: fixed by stopping all trading; the control itself still waits.
+Status: open in part: all trading stops, but the control itself still waits.
 
 Found by: a model, in the measurements of [imports](../bulk-changes.md).
 
@@ -12,7 +12,7 @@ Cause: The sequencer applies an import as one command.
 Fix: Once a control has waited for 0.3 s, the sequencer stops trading until half a second after it has applied. Its reading of the
 action clock does not wait, so the control is in the log before trading resumes. See [the journal](../controls-under-slow-disks.md).
 
-Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`.
+Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`. That trading does not resume before a limit applies rests on three manual runs, and has no test.
 
 Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
 import's limit. An import beside which no control waits refuses nothing.

@@ -1,6 +1,6 @@
 # A net account's `filled` silently stops at 400,000,000,000,000
 
-Status: fixed, in that no view shows a saturated sum.
+Status: open in part: no view has a wrong value, but none has the exact one from 4 x 10^14.
 
 Found by: a model tester of the risk check.
 
@@ -11,6 +11,6 @@ Cause: No limit bounds the turnover in net mode, so `add_fill` saturates to keep
 Fix: The API has null for such a sum, and OUCH omits Filled. The trade export has the exact sum. A wider field would change the ledger, its files
 and OUCH, and a limit on the turnover would refuse orders that fit.
 
-Test: tests/cluster/test_saturated_sums.py. It replaces a unit test that expected a wider `filled`.
+Test: tests/cluster/test_saturated_sums.py. `FilledLimitTest.KnownBugTurnoverAboveTheLimitIsCounted` is an expected failure.
 
 Cost: None.

@@ -1,6 +1,6 @@
 # request-id-is-secret: The repeat of a request id returns its password or token
 
-Status: fixed
+Status: fixed for actions of this release. The first repeat of one that 0.4.0 applied still returns its secret.
 
 Found by: the project's records.
 
@@ -15,4 +15,4 @@ gets the outcome with a null secret. So does a repeat in a later generation, bec
 Test: `test_only_the_first_callers_repeat_returns_a_secret`, and `test_every_action_keeps_its_outcome_for_another_operator_node_and_generation`.
 
 Cost: One more commit and stored id for each such action. An action that 0.4.0 applied has no claim, so its first repeat makes one. The holders of
-`admin_token` count as one caller.
+`admin_token` count as one caller. The promise that a repeat gets the original password now holds only for the first caller's token, in that generation.

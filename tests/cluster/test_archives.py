@@ -232,6 +232,19 @@ def test_export_says_that_a_day_is_not_final_until_the_next_one_starts(start_exc
     assert "final" not in result.stderr and result.stdout.count(",broken,") == 2
 
 
+@pytest.mark.xfail(reason="ended_day_export_changes: a break's events belong to the closed day",
+                   strict=True, raises=pytest.fail.Exception)
+def test_exports_of_an_ended_day_are_identical(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    match_number = execute_match(cluster)
+    desk.end_day()
+    first_export = desk.run_command("orders export").stdout
+    desk.run_command("trades break", match_number, "--reason=error")
+    if desk.run_command("orders export").stdout != first_export:
+        pytest.fail("a break has added rows to the export of an ended day")
+
+
 def test_archiving_of_an_earlier_day_proves_nothing_about_a_later_one(start_archiving_cluster):
     cluster = start_archiving_cluster()
     desk = RiskDesk(cluster)

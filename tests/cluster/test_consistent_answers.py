@@ -113,6 +113,18 @@ def test_account_has_no_reservation_after_a_confirmed_cancel(cluster, desk):
     assert desk.fetch_json("account list --limit 1")["accounts"][0]["reserved"] == "0.0000"
 
 
+@mark_open_bug("account_show_reports_canceled_orders: a view is not checked against such an engine")
+def test_account_has_no_stale_reservation_while_its_engine_does_not_answer(cluster, desk):
+    session = open_session(cluster)
+    session.enter_order(10)
+    cluster.gateways[0].set_fault_rules({"sources": ["engine"], "drop": 1})
+    desk.apply_action("account cancel-orders 1")
+    for node in cluster.get_nodes("engine-0"):
+        node.pause()
+    if (reserved := desk.fetch_json("account show 1")["reserved"]) not in ("0.0000", None):
+        pytest.fail(f"a canceled order reserves {reserved}")
+
+
 def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)

@@ -186,3 +186,21 @@ def test_order_that_the_desk_canceled_is_not_reported_as_expired(fix_adapter, de
         Text="not_live_after_reconnect")
     if report["OrdStatus"] == "C":
         pytest.fail(f"a canceled order is reported as {report}")
+
+
+@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
+                   strict=True, raises=pytest.fail.Exception)
+def test_applied_replace_whose_answer_is_lost_is_not_refused(fix_adapter, cluster, desk):
+    connection = log_on(fix_adapter)
+    connection.enter_order("order")
+    connection.acknowledge_reports()
+    cluster.gateways[0].set_fault_rules({"sources": ["engine"], "drop": 1})
+    connection.send_message(make_order("replace", MsgType="G", OrigClOrdID="order", Price=101))
+    wait_until(lambda: any(row["event"] == "replaced" for row in desk.export_orders()))
+    fix_adapter.stop_process()
+    cluster.gateways[0].set_fault_rules()
+    desk.end_day()
+    fix_adapter.start_process()
+    report = log_on(fix_adapter, connection.next_number).skip_to_message(ClOrdID="replace")
+    if report["MsgType"] == "9":
+        pytest.fail(f"an applied replace is answered with {report}")

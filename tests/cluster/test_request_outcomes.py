@@ -287,6 +287,27 @@ def test_venues_retry_of_a_lost_transfer_applies_once_at_a_node_without_its_row(
     assert fetch_balance(desk, 1) == "1000100.0000"
 
 
+@pytest.mark.xfail(reason="venue_retry_without_row_applies_twice: a search precedes its transfer",
+                   strict=True, raises=pytest.fail.Exception)
+def test_concurrent_equal_transfers_of_a_firm_and_the_venue_apply_once(cluster, desk):
+    operator = create_firm_operator(desk)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    command = "account deposit 1 100 --request-id wire-1"
+    venue_url = format_url_option(cluster, "admin-1")
+    desk.run_command("account deposit 2 1", venue_url)  # It waits for the audit record.
+    cluster.set_fault_rules("sequencer", {"sources": ["admin-1"], "kinds": ["channel"], "drop": 1})
+    with ThreadPoolExecutor() as executor:
+        venue_transfer = executor.submit(desk.run_command, command, venue_url)
+        wait_until(lambda: "wire-1" in desk.run_command("audit list --json", venue_url).stdout,
+                   "the venue's attempt")
+        operator.run_command(command, format_url_option(cluster, "admin-0"))
+        cluster.set_fault_rules("sequencer")
+        venue_transfer.result()
+    if (balance := fetch_balance(desk, 1)) != "1000100.0000":
+        pytest.fail(f"a deposit of 100 has raised the balance to {balance}")
+
+
 def test_firms_stored_refusal_does_not_refuse_the_venues_transfer(cluster, desk):
     operator = create_firm_operator(desk)
     cluster.run_command("down")

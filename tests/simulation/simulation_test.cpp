@@ -51,6 +51,7 @@ constexpr const char* kRequiredCounters[] = {
     "replication_retransmits_total",
     "replication_skipped_checkpoints_total",
     "replication_truncations_total",
+    "sim_abandoned_takeovers_refused",
     "sim_acceptances_after_control",
     "sim_admin_duplicates",
     "sim_admin_superseded",
