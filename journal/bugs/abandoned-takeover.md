@@ -11,7 +11,7 @@ Cause: The sequencer keeps only an account's last login, so another client's log
 Fix: Under rule version 4, `EarlierRuns` keeps the highest number of each account's four previous runs. A run that never passed number 1 has no
 earlier login, and takes no entry.
 
-Test: `test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_account`. The simulator's fixed seeds must reach the refusal, but its checker only permits it.
+Test: `test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_account`. The simulator's checker requires the refusal, and its fixed seeds reach it.
 
 Cost: 68 bytes in the sequencer's checkpoint for an account that has such a run. A login that is delayed past five later clients, four of which
 failed over, still counts as a new takeover. So does one whose client never had the account by a later login: nothing tells it from a slow takeover.

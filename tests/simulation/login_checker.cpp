@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sequencer/earlier_runs.h"
 #include "simulation/ground_truth.h"
 
 namespace kestrel::simulation {
@@ -117,6 +118,12 @@ void LoginChecker::check_order(const Takeover& earlier, const Takeover& later) c
   if (to_underlying(earlier.reply.ordinal) + 1 == to_underlying(later.reply.ordinal)) {
     check_succession(earlier, later);
   }
+  const bool is_run_stored = to_underlying(later.reply.ordinal) <=
+                             to_underlying(earlier.reply.ordinal) + EarlierRuns::kMaxRunCount;
+  checks.require(
+      !is_run_stored || !is_older_login(get_numbers(later.login), get_numbers(earlier.login)),
+      Check::kLogin, "login {} of account {} has a lower number than login {} of its run",
+      later.reply.ordinal, account_id, earlier.reply.ordinal);
   const LoginAttempt* const later_attempt = later.login.attempt;
   if (later_attempt == nullptr) {
     return;
