@@ -16,14 +16,31 @@ The nodes slept, with a `leader_timeout` of 400 ms, so a step of over 50 ms stan
 | `account set-firm` | Sequencer: [reads every login](bugs/set_firm_reads_every_login.md), up to four times | 29 | 272 |
 | A checkpoint after an import of 390,000 rows | Sequencer: [copies every reference event](bugs/checkpoint_copies_reference_events_at_once.md), and for a quarter of the time the import's own state | | 99 |
 | That import | Admin: hashes and queues the batch | | 62 |
-| | Sequencer: a part of the import | 56 | Under 99 |
+| | Sequencer: a part of the import, of [up to 256 slices](bugs/poll_runs_256_slices.md) | 56 | 307, at 3c778c92 |
 | `market halt`, `resume`, `call`, `uncross` | Sequencer: applies thousands of status reports in one poll | Under 8 | 16 to 23 |
 | `firm suspend`, `firm kill`, of all accounts | Sequencer: lists them for the engines | Under 8 | 16 to 23 |
 | `day start` | Gateway: visits its sessions. Engine: writes the feed's directory | 9 | 22, 16 |
 | A first position limit, with 1M open orders | Gateway: counts them | Under 8 | 13 |
 
-The first two are fixed. `benchmarks/design_size.py` repeats 24 of the commands, with round trips and the nodes' own counts of stalls.
+The first two and the sequencer's part of the import are fixed. `benchmarks/design_size.py` repeats 24 of the commands, with round trips and the nodes' own counts of stalls.
 A restarted replica loads its checkpoint in one step of 1.4 to 1.8 s, before it has a role.
+
+## At most 16 slices in a poll
+
+`benchmarks/design_size.py --scale 0.3 -- --transport udp` ran only the import (99,899 rows), `day end` (2.7 million orders) and `day start`,
+with the same library on two CPUs of a busy host. The versions alternated. The design size was not repeated.
+
+| | Before | After |
+|---|---|---|
+| Import: a sequencer's longest step, ms | 27, 35, 26 | Under 5, under 5, 7.8 |
+| Import: sequencers' steps of over 5 ms | 22, 18, 22 | 0, 0, 3 |
+| Import, s | 3.1, 2.9, 3.4 | 2.2, 2.7, 3.0 |
+| `day end`: an engine's longest step, ms | Under 5, under 5, 23 | Under 5 in each |
+| `day end`, s | 13.8, 12.4, 14.7 | 9.0, 12.4, 14.8 |
+| `day end`: the bystander's longest round trip, s | 0.21, 1.3, 0.05 | 3.2, 0.05, 0.06 |
+| Takeovers in the run | 3,064, 1,830, 0 | 23, 0, 0 |
+
+The second run before the fix also had an election. The causes of that, of the takeovers and of the long round trips were not isolated.
 
 ## Commands that take long without a long step
 

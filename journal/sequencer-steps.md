@@ -7,7 +7,7 @@ A replica sends no heartbeat meanwhile. The target is no step over 1 ms with 400
 
 ## Design
 
-A request is a cursor over phases (hash, dry run, apply, reset), and a slice does 256 units of work. No later
+A request is a cursor over phases (hash, dry run, apply, reset), and a slice does 64 units of work ([256 below](bugs/poll_runs_256_slices.md)). No later
 command starts until it ends, so results do not depend on the slice size. Batches, request ids and changed
 reference data are in copy-on-write vectors, so a checkpoint does not copy them at once either.
 

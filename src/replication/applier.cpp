@@ -13,6 +13,8 @@ constexpr std::size_t kMaxBatchSize = 16;
 /// A step of an unfinished command counts as this much of a poll's limit. One step for each poll
 /// would be a rate limit on a replica that is polled rarely.
 constexpr std::size_t kStepCostBytes = 4 << 10;
+/// A step can take 0.3 ms, far longer than kStepCostBytes of entries, and a poll delays heartbeats.
+constexpr std::size_t kMaxStepBytesPerPoll = 16 * kStepCostBytes;
 /// Keeps checkpoints of a large state to a fifth of what a replica writes.
 constexpr std::size_t kLogBytesPerStateByte = 4;
 constexpr std::size_t kSmallStateBytes = 4 << 20;
@@ -68,7 +70,7 @@ bool Applier::apply_entries(std::size_t max_bytes) {
   const std::uint64_t start_offset = get_cursor().offset;
   std::size_t step_bytes = 0;
   while (get_cursor().offset - start_offset + step_bytes < max_bytes && has_work() &&
-         !group_.failure) {
+         step_bytes < kMaxStepBytesPerPoll && !group_.failure) {
     if (is_command_unfinished_) [[unlikely]] {
       state_machine_.get_application().resume_command();
       is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();

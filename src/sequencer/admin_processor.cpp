@@ -14,7 +14,8 @@ namespace {
 
 using enum RequestStatus;
 
-constexpr int kStepsPerSlice = 256;
+/// A row of an import can take 5 us, and a poll with a log backlog runs up to 16 slices.
+constexpr int kStepsPerSlice = 64;
 
 /// An id from beyond tomorrow counts as chosen: its date would expire the ids of today.
 Date get_expiry_date(const AdminRequest& request, WallTime time) {

@@ -83,6 +83,29 @@ TEST_F(ResponderTest, UnfinishedCommandDelaysLaterOnesButNotReplication) {
   EXPECT_TRUE(get_replica(1).has_deferred_work());
 }
 
+TEST_F(ResponderTest, PollRunsAtMost16StepsOfACommandWithAnyBacklog) {
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    get_chain(index).long_command_step_count = 1'000'000;
+  }
+  proposal_probability = 0;
+  ASSERT_TRUE(get_replica(0).propose(HashChain::kLongCommandTag, ByteBuffer(8), read_clocks(0)));
+  run_for(20ms);
+  const ByteBuffer body(1'000);
+  std::array<std::size_t, kReplicaCount> max_step_counts{};
+  for (int step = 0; step < 1'500; ++step) {
+    ASSERT_TRUE(get_replica(0).propose(0, body, read_clocks(0)));
+    const std::array previous_counts{get_chain(0).remaining_step_count,
+                                     get_chain(1).remaining_step_count,
+                                     get_chain(2).remaining_step_count};
+    run_step();
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      max_step_counts[index] = std::max(
+          max_step_counts[index], previous_counts[index] - get_chain(index).remaining_step_count);
+    }
+  }
+  EXPECT_THAT(max_step_counts, testing::Each(testing::AllOf(testing::Gt(1), testing::Le(16))));
+}
+
 TEST_F(ResponderTest, LeaderThatMayDeferAppliesWhenIdleAndNeverFallsFarBehind) {
   get_chain(0).can_defer_apply = true;
   const ByteBuffer body(1'000);

@@ -908,7 +908,7 @@ TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
   append_value(messages, AdminRequest{.event = make_event(EventType::kLimitsChanged, AccountId{100},
                                                           AccountLimits{})});
   append_value(messages, AdminRequest{.request_id = RequestId{1}, .event = make_creation(8)});
-  EXPECT_LE(apply_messages(kAdmin, messages), 257U);
+  EXPECT_LE(apply_messages(kAdmin, messages), 65U);
   ASSERT_EQ(events_.size(), kCount + 2);
   EXPECT_EQ(events_.back().account_id, AccountId{8});
   EXPECT_TRUE(harness_.take_messages<EngineCommand>(kEngine).empty());
@@ -918,7 +918,7 @@ TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
   events_.clear();
   const AdminRequest market_open{.request_id = RequestId{3},
                                  .event = make_market_change(MarketPhase::kOpen)};
-  EXPECT_LE(apply_messages(kAdmin, to_bytes(market_open)), 256U);
+  EXPECT_LE(apply_messages(kAdmin, to_bytes(market_open)), 64U);
   ASSERT_EQ(events_.size(), kCount + 1);
   EXPECT_EQ(events_.back().type, EventType::kMarketChanged);
 }
@@ -985,6 +985,20 @@ class ImportTest : public SequencerTest {
 
   std::mt19937 random_{1};
 };
+
+TEST_F(ImportTest, SliceAppliesAtMost64Rows) {
+  constexpr std::uint32_t kRowCount = 1'000;
+  ByteBuffer messages;
+  for (std::uint32_t index = 0; index < kRowCount; ++index) {
+    append_value(messages, AdminRequest{.is_continued = index + 1 < kRowCount,
+                                        .request_id = RequestId{1},
+                                        .import_mode = ImportMode::kUpdate,
+                                        .event = make_event(EventType::kAccountCreated,
+                                                            AccountId{100 + index}, Transfer{})});
+  }
+  EXPECT_LE(apply_messages(kAdmin, messages), 64U);
+  EXPECT_EQ(events_.size(), kRowCount);
+}
 
 TEST_F(ImportTest, RandomImportsMatchTheirDryRunsAndKeepLimitsAndLoginsValid) {
   std::map<RequestStatus, int> status_counts;
