@@ -513,6 +513,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [password-key-change](password-key-change.md): a new `password_key` left a healthy cluster without a working login
 - [password_reset_deletes_fix_reports](password_reset_deletes_fix_reports.md): A password reset around a new generation deletes the same firm's FIX reports
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
+- [poll_runs_256_slices](poll_runs_256_slices.md): an import kept the sequencer in one poll for 307 ms
 - [polling_subscriber_never_current](polling_subscriber_never_current.md): a subscriber without live packets is almost never current on a busy feed
 - [position-later-cancel](position-later-cancel.md): a later Cancel admits a held order under a position limit
 - [position-limit-login-grows-with-day](position-limit-login-grows-with-day.md): a limited account's login reads its whole day
