@@ -18,15 +18,33 @@ std::size_t get_engine_count(const Call& call) {
   return call.get_cluster().get_initial_deployment().cluster.engine_count;
 }
 
-/// Returns the engine count for default assignments: the market's, which lacks an added engine
-/// until the next day. Another attempt may have had any other count.
-ApiResult<std::size_t> select_default_engine_count(Call& call) {
+/// What a listing's request depends on besides its arguments.
+struct ListingVariant {
+  std::size_t engine_count = 0;  // For default assignments.
+  bool has_reference_price = false;
+};
+
+/// The first variant has the market's engine count, which lacks an added engine until the next day.
+/// Another attempt may have had any other count, and has no reference price if it preceded
+/// RuleVersion::kRelease041.
+ApiResult<ListingVariant> select_listing_variant(Call& call, bool has_default_engine) {
   std::size_t market_count = 0;
-  KESTREL_RETURN_IF_ERROR(call.visit_reference_data(
-      [&](const ReferenceData& data) { market_count = data.get_market_state().engine_count; }));
-  const std::size_t variant_index =
-      call.select_variant(1 + std::max(market_count, get_engine_count(call)));
-  return variant_index == 0 ? market_count : variant_index;
+  std::size_t max_count = 0;
+  if (has_default_engine) {
+    KESTREL_RETURN_IF_ERROR(call.visit_reference_data(
+        [&](const ReferenceData& data) { market_count = data.get_market_state().engine_count; }));
+    max_count = std::max(market_count, get_engine_count(call));
+  }
+  const std::size_t variant_index = call.select_variant(2 * (1 + max_count));
+  const bool is_of_earlier_rules = variant_index > max_count;
+  if (is_of_earlier_rules) {
+    call.restrict_to_repeat();
+  }
+  const std::size_t count_index = variant_index % (1 + max_count);
+  return ListingVariant{
+      .engine_count = count_index == 0 ? market_count : count_index,
+      .has_reference_price = !is_of_earlier_rules &&
+                             call.get_cluster().get_rule_version() >= RuleVersion::kRelease041};
 }
 
 /// The sequencer refuses an absent engine, because a refusal here would not outlast its addition.
@@ -39,10 +57,7 @@ std::optional<std::string> describe_absent_engine(const AdminRequest& request,
   return fmt::format("{} is not from 0 to {}", index, engine_count - 1);
 }
 
-AdminRequest make_request(const Call& call, InstrumentChange change, InstrumentListing listing) {
-  if (call.get_cluster().get_rule_version() < RuleVersion::kRelease041) {
-    listing.reference_price = {};
-  }
+AdminRequest make_request(InstrumentChange change, const InstrumentListing& listing) {
   return {.instrument_change = change,
           .event = make_event(EventType::kInstrumentChanged, kNoAccount, listing)};
 }
@@ -56,7 +71,7 @@ ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument in
     return make_api_error(kInvalidArgument, "lower_band {} is above upper_band {}",
                           format_price(instrument.lower_band), format_price(instrument.upper_band));
   }
-  const AdminRequest request = make_request(call, change, {instrument, reference_price});
+  const AdminRequest request = make_request(change, {instrument, reference_price});
   const auto problem = describe_absent_engine(request, get_engine_count(call));
   return call.submit_request(request, fmt::format("instrument {}{}", trim_text(instrument.symbol),
                                                   problem ? ", engine " + *problem : ""));
@@ -163,33 +178,36 @@ ApiResult<Json> add_instrument(Call& call) {
                           format_price(tick_size), format_price(reference_price));
   }
   const auto chosen_index = call.find_value<std::uint32_t>("engine");
-  std::size_t engine_index = chosen_index.value_or(0);
-  if (!chosen_index) {
-    const auto engine_count = select_default_engine_count(call);
-    KESTREL_RETURN_IF_ERROR(engine_count);
-    engine_index = XXH3_64bits(symbol.data(), symbol.size()) % *engine_count;
-  }
+  const auto variant = select_listing_variant(call, /*has_default_engine=*/!chosen_index);
+  KESTREL_RETURN_IF_ERROR(variant);
+  const std::size_t engine_index =
+      chosen_index ? *chosen_index
+                   : XXH3_64bits(symbol.data(), symbol.size()) % variant->engine_count;
   if (engine_index >= kMaxEngineCount) {
     return make_api_error(kInvalidArgument, "engine: {} is not from 0 to {}", engine_index,
                           get_engine_count(call) - 1);
   }
   Instrument instrument = make_banded_instrument(symbol, tick_size, reference_price);
   instrument.engine_id = static_cast<EngineId>(engine_index);
-  return submit_change(call, InstrumentChange::kAdd, instrument, reference_price);
+  return submit_change(call, InstrumentChange::kAdd, instrument,
+                       variant->has_reference_price ? reference_price : Price{});
 }
 
 ApiResult<Json> import_instruments(Call& call) {
-  const auto default_count = select_default_engine_count(call);
-  KESTREL_RETURN_IF_ERROR(default_count);
+  const auto variant = select_listing_variant(call, /*has_default_engine=*/true);
+  KESTREL_RETURN_IF_ERROR(variant);
   ImportFile file{call};
-  const auto instruments = load_instruments(file.make_source(), *default_count,
+  const auto instruments = load_instruments(file.make_source(), variant->engine_count,
                                             file.make_row_recorder(), kMaxEngineCount);
   if (!instruments) {
     return make_api_error(kInvalidArgument, "{}", instruments.error().message);
   }
   std::vector<AdminRequest> batch;
-  for (const InstrumentListing& listing : *instruments) {
-    batch.push_back(make_request(call, InstrumentChange::kAdd, listing));
+  for (InstrumentListing listing : *instruments) {
+    if (!variant->has_reference_price) {
+      listing.reference_price = {};
+    }
+    batch.push_back(make_request(InstrumentChange::kAdd, listing));
   }
   const auto format_subject = [file, engine_count = get_engine_count(call)](
                                   std::size_t index, const AdminRequest& request) {
@@ -247,7 +265,7 @@ ApiResult<Json> move_instruments(Call& call) {
       return make_api_error(kInvalidArgument, "moves: {} occurs twice",
                             trim_text(instrument->symbol));
     }
-    batch.push_back(make_request(call, InstrumentChange::kSetEngine, {*instrument}));
+    batch.push_back(make_request(InstrumentChange::kSetEngine, {*instrument}));
   }
   if (batch.empty()) {
     return make_api_error(kInvalidArgument, "moves: expected at least one SYMBOL=ENGINE");
