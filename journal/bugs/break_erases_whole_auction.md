@@ -15,4 +15,4 @@ quantities, from the trade journal, in `market depth` and `market prices`. The c
 
 Test: `test_break_of_one_match_keeps_its_auction_in_the_prices`, `test_broken_trade_is_marked` and the Python book's test.
 
-Cost: One search of the journal for each such break and query. Beyond 128 in one query, the row's quantity is null.
+Cost: A search of the journal at the first query after a break; see [auction_breaks_delay_prices](auction_breaks_delay_prices.md).

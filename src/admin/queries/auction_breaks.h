@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <span>
+
 #include "admin/api/call.h"
 
 namespace kestrel::admin {
@@ -16,12 +19,15 @@ class AuctionBreaks {
   void correct_trades(Json& trades, std::size_t max_count = SIZE_MAX);
 
  private:
-  static constexpr int kMaxSearchCount = 128;
-
   [[nodiscard]] std::optional<std::uint64_t> fetch_broken_quantity(const Json& trade);
+  /// Returns the current day's sequences in this generation. Only the first call reads them.
+  [[nodiscard]] std::optional<SequenceRange> fetch_day_range();
+  /// Caches the terms of the first of `match_numbers`, which ascend, and of those close after it.
+  void load_matches(std::span<const MatchNumber> match_numbers);
 
   Call& call_;
-  int search_count_ = 0;
+  std::optional<SequenceRange> day_range_;
+  std::optional<Duration> max_call_age_;  // No read starts after it. Set by the first read.
 };
 
 }  // namespace kestrel::admin

@@ -226,8 +226,9 @@ ApiResult<Json> list_prices(Call& call) {
       Json trades = std::move(row["trades"]);
       row.erase("trades");
       breaks.correct_trades(trades, /*max_count=*/1);
-      row["last"] = trades.empty() ? Json() : trades[0]["price"];
       row["last_quantity"] = trades.empty() ? Json() : trades[0]["quantity"];
+      // An auction of unknown quantity may be wholly broken.
+      row["last"] = row["last_quantity"].is_null() ? Json() : trades[0]["price"];
     }
   }
   if (!unavailable_engines.empty()) {
