@@ -48,6 +48,10 @@ void Sequencer::set_rule_version(RuleVersion version) {
       repeat_added_instruments();
     }
   }
+  if (version >= RuleVersion::kRelease041 && rule_version_ < RuleVersion::kRelease041) {
+    // Earlier rules kept one price, of any day. It is what remains if all later trades are broken.
+    state_.get_earlier_prices().merge_prices(state_.get_last_prices());
+  }
   rule_version_ = version;
   state_.set_rule_version(version);
 }

@@ -1,0 +1,61 @@
+"""Tests listings and trade breaks that span the activation of rule version 4."""
+
+import uuid
+
+import pytest
+
+from test_prices_after_breaks import Market
+from test_rolling_upgrade import set_max_rule_version, wait_for_activation
+
+KNOWN_BUG = pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError,
+                              strict=True)
+
+
+@pytest.fixture
+def market(start_exchange):
+    return Market(start_exchange("max_rule_version=3"))
+
+
+def activate_rules(market):
+    set_max_rule_version(market.cluster, 4)
+    wait_for_activation(market.cluster, 4)
+
+
+def test_repeat_of_a_listing_is_a_duplicate(market, tmp_path):
+    path = tmp_path / "listings.csv"
+    path.write_text("symbol,tick_size,reference_price\nAAA,0.01,10\nBBB,0.01,20\n")
+    commands = [f"instrument {arguments} --request-id {uuid.uuid4()}" for arguments in [
+        "add NEW 0.01 50", "add OTHER 0.01 50 --engine 1", f"import {path}"]]
+    sequences = [market.desk.fetch_json(command)["sequence"] for command in commands]
+    activate_rules(market)
+    market.desk.apply_action("account deposit 1 1")
+    for command, sequence in zip(commands, sequences):
+        result = market.desk.fetch_json(command)
+        assert (result["sequence"], result["duplicate"]) == (sequence, True)
+        market.desk.expect_refusal("request_id_conflict", "instrument add THIRD 0.01 50",
+                                   *command.split()[-2:])
+
+
+def test_break_returns_to_the_price_of_a_day_before_the_activation(market):
+    market.execute_matches(105)
+    market.desk.end_day()
+    market.desk.start_day()
+    activate_rules(market)
+    market.break_trade(*market.execute_matches(109))
+    assert market.fetch_closing_price() == 105
+
+
+@KNOWN_BUG
+def test_break_of_a_trade_before_the_activation_restores_the_price(market):
+    _, match_number = market.execute_matches(105, 108)
+    activate_rules(market)
+    market.break_trade(match_number)
+    assert market.fetch_closing_price() == 105
+
+
+@KNOWN_BUG
+def test_break_skips_a_trade_that_was_broken_before_the_activation(market):
+    market.break_trade(market.execute_matches(105, 108)[1])
+    activate_rules(market)
+    market.break_trade(*market.execute_matches(109))
+    assert market.fetch_closing_price() == 105
