@@ -27,6 +27,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 - [account_show_reports_canceled_orders](account_show_reports_canceled_orders.md): `account show` counts an order after its confirmed cancel
 - [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
+- [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
 - [drop_copy_follows_account_to_next_firm](drop_copy_follows_account_to_next_firm.md): A drop copy silently lost the trades of an account that left the firm
 - [firm_drop_copy_stops_with_other_shard](firm_drop_copy_stops_with_other_shard.md): A firm's drop copy stopped while another shard's account services were down
@@ -35,6 +36,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [https_delays_drop_copy](https_delays_drop_copy.md): With https admin URLs, idle drop copy sessions used all CPUs
 - [import_blocks_kill](import_blocks_kill.md): An import delayed kills and limits while trading continued
 - [import_refuses_credit_reallocation](import_refuses_credit_reallocation.md): An updating import cannot move credit between accounts of a firm at its limit
+- [instrument_import_lists_one_invalid_row](instrument_import_lists_one_invalid_row.md): a refused `instrument import` names only its first invalid row
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
@@ -64,6 +66,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 - [archives-1](archives-1.md): after retention, a new generation listed no voided execution
 - [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
+- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving (fixed, but a day that 0.4.0 archived can need `--allow-gaps`)
 - [replication-9](replication-9.md): A marker older than its data directory erased acked orders
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
@@ -107,6 +110,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
+- [auction_breaks_delay_prices](auction_breaks_delay_prices.md): After breaks of an auction's matches, `market prices` timed out or kept a wholly broken auction
 - [auction_execution_id_has_undocumented_suffix](auction_execution_id_has_undocumented_suffix.md): The manual lacked the suffixes of an auction's ExecIDs
 - [auction_reopens_outside_published_collar](auction_reopens_outside_published_collar.md): A paused instrument reopened outside the collar that ITCH `J` had published
 - [audit-record-not-copied](audit-record-not-copied.md): a promotion lost the audit records of confirmed actions
@@ -130,7 +134,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [break_keeps_gross_firm_credit](break_keeps_gross_firm_credit.md): A trade break did not return a gross account's firm credit
 - [break_limit_error_names_instruments](break_limit_error_names_instruments.md): The limit of trade breaks was reported as that of instruments
 - [break_of_earlier_day_after_migration](break_of_earlier_day_after_migration.md): After the upgrade from 0.1.0, `trades break` voids a match of an earlier day
-- [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
@@ -358,7 +361,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [initiators-7](initiators-7.md): a balance query during a day roll kept explicit order ids from restarting
 - [initiators-9](initiators-9.md): a client that polled once a second never logged in over rings
 - [instrument_add_selects_inactive_engine](instrument_add_selects_inactive_engine.md): `instrument add` refused valid symbols after `add-engine`
-- [instrument_import_lists_one_invalid_row](instrument_import_lists_one_invalid_row.md): a refused `instrument import` names only its first invalid row
 - [intact_standby_fails_verification](intact_standby_fails_verification.md): `journal summary --verify` calls an intact standby corrupt
 - [interrupt_corrupts_python_book](interrupt_corrupts_python_book.md): a KeyboardInterrupt in `poll_events` left a wrong book that was current
 - [interrupted_promotion_keeps_admin_token](interrupted_promotion_keeps_admin_token.md): An interrupted promotion leaves a cluster that accepts the old `admin_token`
@@ -397,7 +399,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [large_import_stops_audit_copies](large_import_stops_audit_copies.md): One large import stopped the copying of an audit file
 - [late-issue-time](late-issue-time.md): a reinstatement that read the clock late undid a later kill
 - [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
-- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving
 - [latin1_client_order_id_is_corrupted](latin1_client_order_id_is_corrupted.md): The drop copy and the rebuild changed a ClOrdID that was no UTF-8
 - [leader-link-1](leader-link-1.md): An engine leader that received nothing cost 1.6 s of expired orders
 - [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
@@ -439,6 +440,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [listed_symbol_missing_at_day_start](listed_symbol_missing_at_day_start.md): at `day start` a book was current with half a directory
 - [listing_error_crashes_sequencer](listing_error_crashes_sequencer.md): A failed listing ended a starting sequencer replica with SIGSEGV or SIGABRT
 - [listing_reference_price_is_discarded](listing_reference_price_is_discarded.md): A listing's `reference_price` is discarded if it has a band
+- [listing_repeat_conflicts_after_upgrade](listing_repeat_conflicts_after_upgrade.md): The repeat of an applied `instrument add` or import was refused after the upgrade
 - [log-time-jump](log-time-jump.md): The log time jumped by an hour at a leader change
 - [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them

@@ -1,6 +1,6 @@
 # A later `orders archive` hides a trade break that followed a day's archiving
 
-Status: fixed
+Status: fixed. With an archive of 0.4.0, a complete day can be refused; see the cost.
 
 Found by: a model tester.
 
@@ -16,4 +16,5 @@ lowers it. The export uses the least coverage of all replicas of all engines, an
 Test: `test_later_archiving_does_not_hide_a_late_break` and `test_archiving_of_an_earlier_day_proves_nothing_about_a_later_one`.
 
 Cost: The first page of an earlier generation's export asks every replica for its manifest. A day that only 0.4.0 has archived needs
-`--allow-gaps` if this release then archives only an earlier one.
+`--allow-gaps` if this release then archives only an earlier one. `test_first_manifest_covers_the_days_that_an_earlier_release_archived`
+shows that, and is expected to fail.

@@ -283,3 +283,19 @@ def test_later_archiving_does_not_hide_a_late_break(start_exchange, trigger):
     rows = desk.export_orders("--day-number=2", "--generation=0", "--allow-gaps")
     if not {"broken", "gap"} & {value for row in rows for value in row.values()}:
         pytest.fail("the export has neither the break nor a gap")
+
+
+@pytest.mark.xfail(reason="later_archiving_hides_late_break", raises=AssertionError, strict=True)
+def test_first_manifest_covers_the_days_that_an_earlier_release_archived(
+        start_archiving_cluster, tmp_path):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    for _ in range(2):
+        open_session(cluster, 10).enter_order(1)
+        desk.end_day()
+        desk.start_day()
+    desk.run_command("orders archive --day-number 2")
+    remove_manifests(tmp_path)
+    desk.run_command("orders archive --day-number 1")
+    restart_in_new_generation(cluster)
+    assert export_archive(desk, day_number=2)

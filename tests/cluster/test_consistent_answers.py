@@ -263,6 +263,17 @@ def test_new_generation_refuses_a_config_without_an_engine_of_the_market(cluster
     cluster.start_nodes()
 
 
+@pytest.mark.xfail(reason="add-engine-stops-nodes", raises=AssertionError, strict=True)
+def test_day_does_not_start_while_a_paused_gateway_lacks_an_added_engine(cluster, desk):
+    add_engine(cluster, skipped_node_name="gateway-1")
+    desk.end_day()
+    cluster.gateways[1].pause()
+    with desk.start_command("day start --day-number 2") as command:
+        command.communicate()
+    cluster.gateways[1].kill()
+    assert command.returncode != 0
+
+
 def test_day_does_not_start_while_a_gateway_lacks_an_added_engine(cluster, desk):
     add_engine(cluster, skipped_node_name="gateway-1")
     desk.end_day()

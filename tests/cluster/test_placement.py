@@ -99,6 +99,8 @@ def test_gateway_without_an_added_engine_stops_at_the_open(start_exchange):
     cluster.run_command("restart", *(name for name in cluster.nodes if name != "gateway-1"))
     desk = RiskDesk(cluster)
     desk.end_day()
+    cluster.gateways[1].pause()  # `day start` is refused if the gateway reports its engine count.
     desk.run_command(desk.format_day_command("start"))
+    cluster.gateways[1].resume()
     wait_until(lambda: "the market has 3 engines" in cluster.gateways[1].log_path.read_text())
     open_session(cluster).enter_order(1)

@@ -107,3 +107,24 @@ def test_break_returns_to_the_trades_of_an_earlier_generation(market):
     assert market.fetch_closing_price() == 102
     market.break_trade(match_numbers[1])
     assert market.fetch_closing_price() == 101
+
+
+@pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError, strict=True)
+def test_break_returns_to_a_trade_two_generations_earlier(market):
+    market.execute_matches(105)
+    market.restart_in_new_generation()
+    match_number, = market.execute_matches(108)
+    market.restart_in_new_generation()
+    market.break_trade(match_number)
+    assert market.fetch_closing_price() == 105
+
+
+@pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError, strict=True)
+def test_break_in_a_new_generation_returns_to_the_previous_day(market):
+    market.execute_matches(101)
+    market.desk.end_day()
+    market.desk.start_day()
+    match_number, = market.execute_matches(102)
+    market.restart_in_new_generation()
+    market.break_trade(match_number)
+    assert market.fetch_closing_price() == 101
