@@ -43,8 +43,8 @@ Applier::Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChec
 
 Result<> Applier::read_storage() {
   auto checkpoint = store_.load_newest();
-  KESTREL_RETURN_IF_ERROR(checkpoint);
   group_.record_read_error(store_.get_read_error());
+  KESTREL_RETURN_IF_ERROR(checkpoint);
   image_ = nullptr;
   if (*checkpoint) {
     image_ = std::make_shared<CheckpointImage>(std::move((*checkpoint)->payload));

@@ -330,11 +330,12 @@ BackupSender::SentDatagram BackupSender::send_entries(Gap range, LogIterator& it
   if (entries.empty()) [[unlikely]] {
     if (auto error = iterator.take_error()) {
       group_.metrics.corruptions.add();
-      on_unusable_entry(range.previous + 1, std::move(*error));
-    } else if (!available.empty()) {
-      on_unusable_entry(range.previous + 1,
-                        {fmt::format("log entry {} does not fit mtu {}; restore the previous mtu",
-                                     range.previous + 1, group_.node.config.mtu)});
+      if (!replace_committed_entry(range.previous + 1)) {
+        log_.record_read_error(range.previous, std::move(*error));
+      }
+    } else if (!available.empty() && !replace_committed_entry(range.previous + 1)) {
+      group_.failure = {fmt::format("log entry {} does not fit mtu {}; restore the previous mtu",
+                                    range.previous + 1, group_.node.config.mtu)};
     }
     return {};
   }
@@ -349,13 +350,13 @@ BackupSender::SentDatagram BackupSender::send_entries(Gap range, LogIterator& it
   return {cursor.index, entries.size()};
 }
 
-/// The backup gets a checkpoint instead of a committed entry.
-void BackupSender::on_unusable_entry(std::uint64_t index, Error error) {
-  if (index <= log_.get_commit_index()) {
-    applier_.replace_log_prefix(index);
-  } else {
-    group_.failure = std::move(error);
+/// The backup gets a checkpoint instead of the entry. Returns false if `index` is not committed.
+bool BackupSender::replace_committed_entry(std::uint64_t index) {
+  if (index > log_.get_commit_index()) {
+    return false;
   }
+  applier_.replace_log_prefix(index);
+  return true;
 }
 
 void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {

@@ -87,7 +87,7 @@ class BackupSender {
   /// Sends one datagram with as much of `range` as fits. `iterator` is then after it.
   SentDatagram send_range(Gap range, LogIterator& iterator);
   SentDatagram send_entries(Gap range, LogIterator& iterator);
-  void on_unusable_entry(std::uint64_t index, Error error);
+  [[nodiscard]] bool replace_committed_entry(std::uint64_t index);
   void send_heartbeat(std::uint64_t last_sent_index);
   void send_chunk(std::uint64_t previous_number, Bytes chunk);
 

@@ -39,8 +39,8 @@ bool DurableState::is_same_directory(const Record& first, const Record& second) 
 Result<> DurableState::load_file() {
   TolerantReader reader{disk_};
   const auto file = read_checksummed_file(reader, kFileName, kVersions);
-  KESTREL_RETURN_IF_ERROR(file);
   group_.record_read_error(reader.get_error());
+  KESTREL_RETURN_IF_ERROR(file);
   if (file->status == FileStatus::kCorrupt) {
     group_.metrics.corruptions.add();
   }

@@ -45,7 +45,10 @@ Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint, bool is_m
   const LogCursor* const stop = range && is_marker_current ? &range->start : nullptr;
   auto scanner =
       LogScanner::open(reader, std::min(checkpoint.index, stop ? stop->index : UINT64_MAX));
-  KESTREL_RETURN_IF_ERROR(scanner);
+  if (!scanner) {
+    group_.record_read_error(reader.get_error());
+    return tl::unexpected{scanner.error()};
+  }
   if (*scanner) {
     tail_ = (*scanner)->get_cursor();
     KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(tail_));
@@ -56,7 +59,10 @@ Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint, bool is_m
     bool can_continue = tail_.index <= checkpoint.index && match_checkpoint(checkpoint);
     while (can_continue && !(stop && tail_.is_at(*stop))) {
       const auto entries = (*scanner)->read_block();
-      KESTREL_RETURN_IF_ERROR(entries);
+      if (!entries) {
+        group_.record_read_error(reader.get_error());
+        return tl::unexpected{entries.error()};
+      }
       can_continue = !entries->empty() && follow_entries(*entries, stop, checkpoint, visit);
     }
     if (!can_continue && (*scanner)->get_corruption()) {

@@ -53,9 +53,10 @@ CheckpointStore::CheckpointStore(Disk& disk, std::string name, VersionRange vers
 
 Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
   disk_->wait_for(save_operation_);
-  const auto indexes = make_pattern(name_).list_numbers(*disk_);
-  KESTREL_RETURN_IF_ERROR(indexes);
   TolerantReader reader{*disk_};
+  const auto indexes = make_pattern(name_).list_numbers(reader);
+  read_error_ = reader.get_error();
+  KESTREL_RETURN_IF_ERROR(indexes);
   auto checkpoint = read_newest_checkpoint(reader, name_, versions_);
   read_error_ = reader.get_error();
   KESTREL_RETURN_IF_ERROR(checkpoint);

@@ -1,6 +1,8 @@
 // The replicas share a disk, so each error affects all three. HashChain fails a test in which a
 // committed command is lost.
 
+#include <gtest/gtest-spi.h>
+
 #include "replication/log_segment.h"
 #include "running_group_test.h"
 
@@ -107,6 +109,59 @@ TEST(IoErrorTest, RunningReplicaWhoseTruncationFailsRejoinsOnceReadsWork) {
   group.hosts[0].disk.set_read_failure(false);
   EXPECT_TRUE(group.run_until_healthy(3s));
   EXPECT_EQ(group.get_total("truncations"), 1);
+}
+
+TEST(IoErrorTest, NewLeaderThatCannotReadAnUncommittedEntryRejoinsOnceReadsWork) {
+  SimulatedGroup group;
+  group.config.replication.checkpoint_interval_bytes = 64 << 20;
+  group.start_missing_replicas();
+  group.run_for(200ms);
+  group.isolate_replica(0);
+  group.run_for(20ms);
+  for (const std::uint8_t index : {0, 1, 2}) {
+    group.kill_replica(index);
+  }
+  group.heal_network();
+  // A restart leaves the uncommitted entries only in the files.
+  group.start_replica(0);
+  group.run_for(200ms);
+  ASSERT_EQ(group.get_total("failures"), 0);
+  group.hosts[0].disk.set_read_failure(true);
+  group.start_replica(2);
+  ASSERT_TRUE(group.run_until([&] { return group.get_state(0) == "failed"; }, 2s));
+  group.hosts[0].disk.set_read_failure(false);
+  group.start_replica(1);
+  EXPECT_TRUE(group.run_until_healthy(3s));
+  EXPECT_EQ(group.get_total("recoveries"), 0);
+}
+
+TEST(IoErrorTest, StartContinuesAfterAnyOneCallFails) {
+  for (const StopKind kind : kStopKinds) {
+    SharedDiskGroup group;
+    group.stop_replicas(kind);
+    const MemoryDisk::Image image = group.hosts[0].disk.copy_image();
+    bool has_failed_call = true;
+    for (std::size_t skipped_count = 0; has_failed_call; ++skipped_count) {
+      group.replace_host(0, image);
+      group.start_replica(0);
+      MemoryDisk& disk = group.hosts[0].disk;
+      const std::size_t failing_call = disk.get_call_count() + skipped_count;
+      disk.fail_calls(skipped_count);
+      EXPECT_TRUE(group.run_until([&] { return group.get_replica(0).is_open(); }, 1s))
+          << "skipped_count " << skipped_count;
+      has_failed_call = disk.get_call_count() > failing_call;
+      group.kill_replica(0);
+    }
+  }
+}
+
+/// Expected to fail: replica_stays_failed_after_read_error in journal/bugs.
+TEST(IoErrorTest, KnownBugStartContinuesAfterTheFirstListingFails) {
+  SharedDiskGroup group;
+  group.kill_replica(0);
+  group.hosts[0].disk.fail_calls(0);
+  group.start_replica(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.run_until_healthy(1s)), "run_until_healthy");
 }
 
 TEST(IoErrorTest, UnreadableSectorsAfterTheSyncedEntriesLoseNothing) {
