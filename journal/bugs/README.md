@@ -45,6 +45,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
 - [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
+- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stays `failed` after a transient read error of its log
 - [request-id-is-secret](request-id-is-secret.md): The repeat of a request id returns its password or token
 - [venue_retry_without_row_applies_twice](venue_retry_without_row_applies_twice.md): The venue's retry of a firm's lost transfer applied twice at a node without its audit row
 
@@ -404,6 +405,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
 - [leader-link-3](leader-link-3.md): A slow engine leader made a healthy, busy gateway close all its sessions
 - [leader-link-4](leader-link-4.md): A leader with 85% loss in both directions failed its handover again and again
+- [leader_stays_failed_after_read_error](leader_stays_failed_after_read_error.md): a new leader stayed `failed` after one read error of its log
 - [leads-1](leads-1.md): after an abandoned login took one of a login's accounts, its cancels and executions were lost silently
 - [leads-12](leads-12.md): a resent FIX mass cancel canceled later orders
 - [leads-14](leads-14.md): a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
@@ -477,6 +479,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
 - [noisy-account](noisy-account.md): `bench --noisy-client` left requests unanswered
 - [obsolete-marker-tail](obsolete-marker-tail.md): An older marker's unacknowledged entries counted as a loss
+- [old_release_stays_failed_after_activation](old_release_stays_failed_after_activation.md): the runbook did not name 0.4.0's error for a newer checkpoint
 - [operator-1](operator-1.md): a backup or new generation ended inside a match or an import
 - [operator-10](operator-10.md): `cluster drain` drained a cluster's last gateway
 - [operator-12](operator-12.md): a journal that 0.1.0 had trimmed became a permanent hole
@@ -595,7 +598,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replace-count](replace-count.md): `account show` counted an order twice during its Replace
 - [replace_after_auction_is_refused](replace_after_auction_is_refused.md): A Replace that fitted got `replace_not_allowed` if it raced the end of an auction
 - [replayed-login-order](replayed-login-order.md): `new-generation` granted a login that the sequencer had refused
-- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stays `failed` after a transient read error of its log
 - [replicas-1](replicas-1.md): The log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): An empty group's markers marked the restored logs as damaged
 - [replicas-4](replicas-4.md): A start without the data directory destroyed a crashed replica's marker

@@ -1,6 +1,7 @@
 # replica_stays_failed_after_read_error: a running replica stayed `failed` after a transient read error of its log
 
-Status: fixed
+Status: partly fixed. A start first checks who owns the data directory, and that decides which services the node creates. If a listing or an open
+fails in that check, the replica stays `failed` until it is restarted. Nothing is lost.
 
 Found by: the simulator.
 
@@ -12,5 +13,6 @@ Fix: Such a replica leaves its group, as after a failed write, and repeats the r
 intact when it rejoins. A lasting error still needs a restart, at which the peers' copies can replace the data.
 
 Test: `IoErrorTest.RunningReplica*`. The simulator's repair of `group_read_failure` no longer restarts the replicas.
+`IoErrorTest.KnownBugStartContinuesAfterTheFirstListingFails` shows what remains. [A later fix](leader_stays_failed_after_read_error.md) covers a leader's and a start's other reads.
 
 Cost: None.
