@@ -16,6 +16,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [lost_account_service_disks_block_trading](lost_account_service_disks_block_trading.md): With a trimmed journal, the loss of all of a shard's disks stops its logins
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [plain-overload](plain-overload.md): a plain client's cancel waits behind its own unread orders
+- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that are over a second apart never lengthen the leader timeout
 - [request-id-capacity](request-id-capacity.md): After 4 million chosen request ids, every further one but a kill's is refused
 - [seed-153810](seed-153810.md): a link that breaks just after a slow period is relayed late
 - [slow-gateway](slow-gateway.md): a gateway that lacks CPU time keeps its sessions
