@@ -196,3 +196,13 @@ Without a fault, no second's longest round trip was under 187 ms. So these machi
 
 Steal time. Every gateway trades on every engine, and a session stops while its window at any engine is full, so the slowest machine sets the tail. A slow replica now [gives up its
 role](starved-replicas.md), but a slow gateway keeps its sessions, and a group with two slow replicas has no fast quorum. Machines with dedicated CPUs were not available.
+
+## The brief's fleet, with the speed work of 0.4.1
+
+One machine has no network between replicas, tells a replica's peers of its crash, and cannot cap its disk. The questions:
+
+1. Do 24 gateways and 8 engines on separate machines carry 3M orders/s for 60 s without a refusal, with every shard checked in full? Where does the tail come from?
+2. What does a host's power loss cost in that run?
+3. Does one machine carry 6M orders/s for 60 s when its disk is capped at 600 MB/s?
+
+The smallest cluster for the first two has a machine for each gateway, replica and account service, and six for the load. The third needs one machine of 32 cores.
