@@ -74,6 +74,24 @@ These runs had the GCC build, beside other work with a load average of 60 to 125
 Two guesses were wrong. No 250 ms timer was involved in the gateway's failover. And reading a failing-over session at each tick of the generator, ahead of the others, loaded it further: 466 to 645 ms
 instead of 284 to 461, in alternating runs. That is 16dd329a, reverted in f6e550c8.
 
+## Five runs at d68d7b7f
+
+The optimized build, on a machine that ran nothing else. It precedes the replay from memory. No check failed. The first two runs had 0.2 to 6.4% steal time, and the others at most 0.4%. Misses are bold.
+
+| Row | Figure | Target | Runs |
+|---|---|---|---|
+| `gateway-crash`, `pinned` | Outage, ms | 250 | 99 (**23 sessions timed out**), 106, 59, 81, 67 |
+| `gateway-crash`, `fleet` | The same | 250 | 126, 130, 63, 128, 45 |
+| `gateway-crash-sessions` | The same | 250 | **1,179, 1,076, 1,583, 1,631, 1,130** |
+| `disk-stall`, `pinned` | Worst second's p99, ms | 10 | **416**, 2.4, 0.2, **22**, 0.2 |
+| `disk-stall`, `fleet` | The same | 10 | **344, 12, 11, 102**, 4.8 |
+| `engine-slow`, `fleet` | Refused orders | 0 | 0, 0, 0, 0, 0 |
+| `sequencer-crash`, `fleet` | Outage, ms | 50 | **117, 61**, 21, 42, 8 |
+| `huge-books`, `pinned` | Bystanders' longest round trip, ms | 10 | **40, 26, 30, 36, 26** |
+
+The first runs of `disk-stall`, with 3.8 and 3.6% steal, refused 4.5 million and 29,175 orders, mostly for `stream_gap`, and had 1 and 4 elections. No other run refused one.
+One run each of the rows that had none: `cpu-contention` in both profiles had no election, `engine-crash-late` in `fleet` an outage of 17 ms, and `huge-books` in `fleet` **173 ms**.
+
 ## Causes
 
 - **`partition`, 231 ms.** The bench drops the leader's input first, and its output only once every other node has the rule. A leader that receives

@@ -206,3 +206,37 @@ One machine has no network between replicas, tells a replica's peers of its cras
 3. Does one machine carry 6M orders/s for 60 s when its disk is capped at 600 MB/s?
 
 The smallest cluster for the first two has a machine for each gateway, replica and account service, and six for the load. The third needs one machine of 32 cores.
+
+The 59 machines had 4 cores each, and the load machines 8. They were used once, for 23 core-hours, with the optimized build of 52b2fb57's sources. An idle round trip took about 2 ms.
+No machine was chosen by its steal time. `benchmarks/multi_host.py` has the steps; the options were `--mtu 32768 --threads 2 --batch-delay-us 2000`, with a warm-up of 3 s.
+
+| 3M orders/s for 60 s; cells are the median, 90% and last of 6 shards | No fault | An engine leader's power loss |
+|---|---|---|
+| Requests; violations; shards checked in full | 180M; 0; 6 | 180M; 0; 6 |
+| Refused as unavailable | 0 | 43, all `stream_gap` |
+| Round trip p50, ms; the network's limit is about 5, and the batches add 1 | 18, 48, 48 | 20, 26, 26 |
+| Round trip p99, ms | 98, 246, 246 | 107, 175, 175 |
+| Longest round trip, ms | 3,470, 6,270, 6,270 | 575, 636, 636 |
+| The generator's send delay p99, ms | 5, 49, 49 | 7, 27, 27 |
+| Login, s | 0.4, 0.6, 0.6 | 0.3, 0.5, 0.5 |
+| Check after the load, s | 2, 7, 7 | 22, 23, 23 |
+| View changes | 8 | 8 |
+
+| % of CPU time without a fault: mean (maximum) | Machines | Computing | Kernel, mostly the tunnel's sends | Disk | Waiting for input | Steal |
+|---|---|---|---|---|---|---|
+| Gateway | 24 | 7 (8) | 27 (29) | 0 | 51 (64) | 16 (46) |
+| An engine's first replica | 8 | 9 (12) | 34 (46) | 1 | 34 (41) | 22 (48) |
+| Its second | 8 | 9 (13) | 25 (38) | 1 | 46 (64) | 19 (48) |
+| Its third | 8 | 11 (15) | 26 (48) | 1 | 47 (73) | 15 (46) |
+| Sequencer | 3 | 9 (10) | 24 (27) | 1 | 53 (62) | 12 (30) |
+| Load and checker | 6 | 13 (17) | 35 (38) | 0 | 39 (48) | 13 (33) |
+
+1. **The measured 60 s had no refusal, but the warm-up had.** One gateway [let 1,234 holds expire](bugs/holds-stall-a-session.md), and one of its sessions waited 6.3 s.
+   **The tail is steal time.** A gateway's median round trip follows its machine's steal, from 14 ms at 1% to 36 ms at 47% (correlation 0.95), and its p99 from 68 to 144 ms (0.79).
+   The p99 of about 65 ms that even quiet gateways had is shared, so it probably comes from the engines: in each of the worst seconds some replica had over 50% steal.
+   Leaders that lacked CPU time handed over 13 times in the two runs.
+2. **The power loss refused nothing when it happened.** The machine was cut off, lost its unsynced writes and its shared memory, and restarted after 5 s. The backups noticed after 150 ms.
+   The longest round trip was 430 ms in that second, against 100 to 300 in the seconds before. The 43 refusals came 13 to 21 s later, in seconds in which gateways had 60% steal and
+   just after the new leader had handed over; their cause was not traced. Four shards started 8 s late, so their load met the fault in its warm-up, whose refusals are not counted.
+3. **Not answered.** The machine with a disk that can be capped did not carry 6M orders/s even without the cap: in runs of 8 and 25 s, with 0.8 and 1.3 CPUs of steal, its six background CPUs were full,
+   and orders were refused. It also lacked the memory and the disk space to check 60 s. In those runs the subscriber missed 0.7 million live messages without a drop at its own sockets.
