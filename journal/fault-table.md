@@ -92,6 +92,15 @@ The optimized build, on a machine that ran nothing else. It precedes the replay 
 The first runs of `disk-stall`, with 3.8 and 3.6% steal, refused 4.5 million and 29,175 orders, mostly for `stream_gap`, and had 1 and 4 elections. No other run refused one.
 One run each of the rows that had none: `cpu-contention` in both profiles had no election, `engine-crash-late` in `fleet` an outage of 17 ms, and `huge-books` in `fleet` **173 ms**.
 
+Later, with the replay from memory and alternating with 4b5ebc73, without steal time:
+
+| Outage, ms | 4b5ebc73 | e9e66c62 |
+|---|---|---|
+| `gateway-crash`, `pinned` | 60, 50, 58 | 74, 56, 51 |
+| `gateway-crash-sessions` | **1,604, 1,174, 574** | **1,874, 539, 348** |
+| The generator's send delay p99 in those | 1,468, 931, 485 | 1,625, 492, 249 |
+| `gateway-crash-half-sessions`, which has half the load | 136, 113, 115 | 118, 121, 118 |
+
 ## Causes
 
 - **`partition`, 231 ms.** The bench drops the leader's input first, and its output only once every other node has the rule. A leader that receives

@@ -207,7 +207,7 @@ One machine has no network between replicas, tells a replica's peers of its cras
 
 The smallest cluster for the first two has a machine for each gateway, replica and account service, and six for the load. The third needs one machine of 32 cores.
 
-The 59 machines had 4 cores each, and the load machines 8. They were used once, for 23 core-hours, with the optimized build of 52b2fb57's sources. An idle round trip took about 2 ms.
+The 59 machines had 4 cores each, and the load machines 8. They were used once, for 23 core-hours, with the optimized build of e9e66c62. An idle round trip took about 2 ms.
 No machine was chosen by its steal time. `benchmarks/multi_host.py` has the steps; the options were `--mtu 32768 --threads 2 --batch-delay-us 2000`, with a warm-up of 3 s.
 
 | 3M orders/s for 60 s; cells are the median, 90% and last of 6 shards | No fault | An engine leader's power loss |

@@ -60,3 +60,47 @@ No node on the order path waits for a CPU or a disk. The background threads use 
 
 The gateways are the busiest nodes, and the slowest orders wait mostly before the leader. So the work goes to the gateway's cost for each request, its page faults
 and its long steps, and then to the engines' backlog.
+
+## The changes
+
+[The gateway's layout](gateway-layout.md), [its steps](gateway-steps.md), [the engine's steps](engine-steps.md) and [the written bytes](written-bytes.md) have each change's own gain, and what lost.
+`cluster init` now writes 8 gateways and 6 engines for ring clients, as the bench does. It had kept CPUs for a checker that a real cluster lacks; the first table shows what that layout cost.
+
+## After: beside 4b5ebc73
+
+The optimized builds alternated on a machine that ran nothing else, with the feed and the record on. The code is that of e9e66c62. Each round had new traces, with seeds 21 to 23 and bursts of 1, 2 and 4 times the length.
+No run had a violation or a refusal. The first round of 4b5ebc73 had up to 0.2 CPUs of steal, and all others at most 0.05. Each release ran its own generator, and the newer one sends a trace faster.
+
+| Traffic | Limit p99 | Accept p99: 4b5ebc73 | Now | Target | Round trip p99: 4b5ebc73 | Now |
+|---|---|---|---|---|---|---|
+| The bench's own, 60 s | | 56.0, 19.8, 21.2 | 25.6, 19.4, 18.2 | Met twice | 243, 136, 86 | 125, 115, 98 |
+| `open` | 3, 10, 76 | 31.6, 24.0, 22.0 | 23.2, 30.8, 21.4 | Met once | 368, 486, 2,765 | 227, 304, 3,226 |
+| `at-limit` | 3, 3, 3 | 61.6, 28.0, 27.6 | 21.4, 23.4, 23.8 | Missed | 107, 79, 75 | 82, 74, 82 |
+| `cancel-waves` | 3, 3, 3 | 22.6, 15.4, 23.4 | 14.6, 17.2, 13.4 | Met | 190, 114, 165 | 85, 84, 250 |
+| `requote-waves` | 4, 5, 7 | 24.0, 17.2, 29.6 | 19.6, 15.8, 18.2 | Met | 168, 221, 486 | 82, 230, 506 |
+| `hot-instrument` | 82, 99, 53 | 64.0, 55.2, 46.8 | 32.4, 48.8, 40.4 | Met | 742, 614, 621 | 666, 736, 602 |
+
+- **The two releases' ranges overlap for every kind but `at-limit`.** `hot-instrument` lost its gateways' page faults, which had made 1.0 to 1.2% of its orders slow.
+- **A result below its limit is the generator's.** Its five threads cannot send those bursts on time, so the wait moves from the accept latency to the round trip. That holds for the third `open` and for `hot-instrument`.
+- **These traces are milder than the independent ones,** on which 4b5ebc73 had 70 µs to 290 ms. They do not show that those would now meet the target.
+
+| The bench's own, 60 s | 4b5ebc73 | Now |
+|---|---|---|
+| Accept p50 | 3.4, 2.8, 2.4 | 2.8, 2.5, 2.4 |
+| Slowest 1%: schedule to send; to the leader; to the accept | 20, 23, 26; 234, 51, 51; 141, 28, 24 | 33, 40, 37; 78, 120, 73; 42, 29, 46 |
+| Gateway: % computing / sending / waiting, in the second round | 32 / 19 / 50 | 29 / 16 / 55 |
+| Leader | 34 / 5 / 61 | 31 / 6 / 63 |
+| Responder | 24 / 12 / 64 | 24 / 12 / 64 |
+| Busy ns a request: gateway | 1,481, 1,339, 1,132 | 1,376, 1,201, 1,149 |
+| Responder | 877, 722, 652 | 747, 724, 671 |
+| Over 20 µs, % | 2.39, 0.97, 1.08 | 1.39, 0.95, 0.86 |
+| Of those, a tick and its backlog | 0.63, 0.48, 0.57 | 0.76, 0.49, 0.50 |
+| Written bytes an order | 140, 140, 140 | 94, 95, 94 |
+| Feed messages missed live | 131,770, 279,095, 0 | 0, 0, 0 |
+
+## What stands in the way
+
+- **A tick of the host and its backlog make 0.3 to 1.0% of all orders slow,** of an allowance of 1%. It is the largest cause in most runs, and no change shortened it. Three orders of work after a stall gained nothing.
+- **The gateway was not redesigned, and still costs 1,150 to 1,380 ns against 800.** Its accounts and orders are only about 400 ns of that; the rest is spread over rings, sessions, the channel and the stream.
+- **An order at its account's limit needs two round trips,** usually at two engines, so it probably meets a tick twice as often.
+- The host's speed drifts by a quarter within minutes, which is more than any of these changes gained.

@@ -1,6 +1,6 @@
 # K33: the fleet's faults, CPU contention and the login storm had not run at peak load
 
-Status: partly fixed. Overload of the fleet, long runs at its peak, and separate machines are still not measured.
+Status: partly fixed. Overload of the fleet and long runs at its peak are still not measured. [Separate machines](../scaling.md) are.
 
 Found by: a model that read the project's records.
 

@@ -5,13 +5,13 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [bench-feed-loss](bench-feed-loss.md): the bench's subscriber misses live feed messages at 3M orders/s
 - [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [drop_copy_stops_at_open_with_engine_down](drop_copy_stops_at_open_with_engine_down.md): An engine that is down at the open stops the drop copy of every other engine
 - [ended_day_export_changes](ended_day_export_changes.md): Two order exports of one closed day differ
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
 - [fix-resend-clock-step](fix-resend-clock-step.md): After a clock step, a resend whose original never arrived can enter the next day
+- [holds-stall-a-session](holds-stall-a-session.md): on separate machines, expiring holds stopped a session for 6 s
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [lost_account_service_disks_block_trading](lost_account_service_disks_block_trading.md): With a trimmed journal, the loss of all of a shard's disks stops its logins
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
@@ -26,6 +26,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Partly fixed
 
+- [bench-feed-loss](bench-feed-loss.md): the bench's subscriber missed live feed messages at 3M orders/s
 - [account_show_reports_canceled_orders](account_show_reports_canceled_orders.md): `account show` counts an order after its confirmed cancel
 - [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
 - [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band

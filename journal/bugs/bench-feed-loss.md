@@ -1,6 +1,7 @@
 # bench-feed-loss: the bench's subscriber missed live feed messages at 3M orders/s
 
-Status: fixed for a bench that runs as root. Any other now reports its own drops.
+Status: fixed at 3M orders/s for a bench that runs as root: three runs of 60 s missed no message. Any other reports its own drops. Open in an overload: at 6M orders/s on
+[a host that could not carry them](../scaling.md#the-briefs-fleet-with-the-speed-work-of-041), 0.7 million messages were missed without a drop at the subscriber. That cause is not shown, and has no test.
 
 Found by: the project's own measurements.
 

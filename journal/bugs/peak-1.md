@@ -1,7 +1,7 @@
 # peak-1: at peak load on a busy host, one crash turns into lasting refusals and elections
 
 Status: open until each row has five runs, with K19. In [the newest runs](../fault-table.md) no crash, pause or partition refused an order, nor did
-three sequencer crashes in `fleet` with 4% of every CPU withheld. Real steal of several percent was not measured again, and [7 of the newest 22 runs](../fault-table.md#at-87cf6ed9) missed a target. One of its loops was [slow-disk-handover](slow-disk-handover.md).
+three sequencer crashes in `fleet` with 4% of every CPU withheld. With 2% of real steal a crash refused none either, but with 4% [a disk stall did](../fault-table.md#five-runs-at-d68d7b7f), and five rows still miss a target. One of its loops was [slow-disk-handover](slow-disk-handover.md).
 
 A leader that lacks CPU time [now hands over](../starved-replicas.md). The [catch-up](../catch-up.md), [disk stall](../disk-stalls.md) and [repair](../repair-storm.md) loops have fixes, and
 [moving replicas between CPUs](../replica-placement.md) made it worse. These earlier figures are single runs of `benchmarks/fault_table.py`, with a GCC build. No run had a wrong answer.
