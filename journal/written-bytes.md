@@ -77,3 +77,19 @@ A journal block no longer gives direct access to one event. A reader decodes the
 
 An engine's message has 3.6 bytes of ClOrdID, 2.6 of order ids, 2.4 of entry header, 1.8 of account and 1.9 of prices. The feed's thread is the
 largest user of the background CPUs, with 360 to 390 ns an order: two passes over the messages, for the book and the columns, each mispredict the type.
+
+## At 6M orders/s
+
+Three runs of 60 s of dfebcb26, with the optimized build, the feed and the record, an uncapped disk and at most 0.01 CPUs of steal. None had a violation. They did not alternate with an earlier commit.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Written bytes an order | 89.0 | 91.7 | 89.4 |
+| Refusals | Some; not counted | 0 | 0 |
+| Accept p99, µs | 1,792 | 56 | 58 |
+| Round trip p99, µs | 78,643 | 422 | 390 |
+| Nodes whose journal lag grew | 11 | 14 | 15 |
+| Feed messages missed live, with no drop at the subscriber | 1,947,253 | 286,251 | 25,818 |
+
+That is 534 to 550 MB/s, which would fit a cap of 600, but [no capped run was possible](scaling.md#the-briefs-fleet-with-the-speed-work-of-041). The background threads use 4.4 to 5.2 of their six CPUs,
+and wait for one more than twice as long as they run. So CPU time probably binds now, and the feed's thread, with 1.8 CPUs, is its largest user.

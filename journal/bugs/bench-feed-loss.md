@@ -1,7 +1,7 @@
 # bench-feed-loss: the bench's subscriber missed live feed messages at 3M orders/s
 
 Status: fixed at 3M orders/s for a bench that runs as root: three runs of 60 s missed no message. Any other reports its own drops. Open in an overload: at 6M orders/s on
-[a host that could not carry them](../scaling.md#the-briefs-fleet-with-the-speed-work-of-041), 0.7 million messages were missed without a drop at the subscriber. That cause is not shown, and has no test.
+[a host that could not carry them](../scaling.md#the-briefs-fleet-with-the-speed-work-of-041), 0.7 million messages were missed without a drop at the subscriber, and [up to 1.9 million](../written-bytes.md#at-6m-orderss) on a faster one. That cause is not shown, and has no test.
 
 Found by: the project's own measurements.
 
