@@ -91,5 +91,5 @@ Three runs of 60 s of dfebcb26, with the optimized build, the feed and the recor
 | Nodes whose journal lag grew | 11 | 14 | 15 |
 | Feed messages missed live, with no drop at the subscriber | 1,947,253 | 286,251 | 25,818 |
 
-That is 534 to 550 MB/s, which would fit a cap of 600, but [no capped run was possible](scaling.md#the-briefs-fleet-with-the-speed-work-of-041). The background threads use 4.4 to 5.2 of their six CPUs,
+That is 534 to 550 MB/s, which would fit a cap of 600, but [no capped run was possible](scaling.md#the-briefs-fleet-with-the-speed-work-of-041). The background threads use 4.5 to 5.2 of their six CPUs,
 and wait for one more than twice as long as they run. So CPU time probably binds now, and the feed's thread, with 1.8 CPUs, is its largest user.
