@@ -22,6 +22,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [slow-gateway](slow-gateway.md): a gateway that lacks CPU time keeps its sessions
 - [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day can get `stale_order`
 - [superseded-in-doubt](superseded-in-doubt.md): An action gets `superseded` although no later one exists
+- [survivor_reboot_blocks_group](survivor_reboot_blocks_group.md): With one replica down, a reboot of a second blocks the group
 - [upgrade_forgets_last_price](upgrade_forgets_last_price.md): The upgrade from 0.3.1 forgets the last trade prices
 
 ## Partly fixed
@@ -63,7 +64,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K36](K36.md): An election waits for both remaining disks
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
-- [survivor_reboot_blocks_group](survivor_reboot_blocks_group.md): With one replica down, a reboot of a second blocks the group
 
 ## Only with data of an earlier release
 
