@@ -20,7 +20,7 @@ constexpr std::size_t kOrderSize = 40;
 struct CommandCounter final : Application, StateMachine {
   CommandCounter() : StateMachine{static_cast<Application&>(*this)} {}
 
-  Result<> apply_command(Command /*command*/, EntryTime /*time*/) override {
+  Result<> apply_command(const Command& /*command*/, EntryTime /*time*/) override {
     ++count;
     return {};
   }

@@ -52,8 +52,6 @@ The entry stamp is also built in place. Its copy had 0.6% of the samples; that c
 | Responder, 16 to 31 requests | 546, 466, 482 to 521, 442, 461 | 352, 403, 403 to 348, 392, 394 |
 | Leader's apply | 438, 414, 404 to 405, 381, 369 | 250, 295, 279 to 245, 294, 271 |
 
-**The reference of the third row is in these totals, but not yet in the code.**
-
 So a backlog drains 1 to 5% faster. No effect on accept p99 was resolved.
 
 ## What lost

@@ -56,7 +56,7 @@ MonotonicTime ServiceHost::get_next_deadline(MonotonicTime /*now*/) const {
                    output_ ? output_->get_deadline() : MonotonicTime::max()});
 }
 
-Result<> ServiceHost::apply_command(Command command, EntryTime time) {
+Result<> ServiceHost::apply_command(const Command& command, EntryTime time) {
   entry_time_ = time;
   if (get_command_type(command.tag) != CommandType::kConfirmation) {
     host_.position = replica_.get_history_position();

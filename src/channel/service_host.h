@@ -39,7 +39,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   }
 
  private:
-  Result<> apply_command(Command command, EntryTime time) override;
+  Result<> apply_command(const Command& command, EntryTime time) override;
   void on_history_started(HistoryId id) override;
   void on_divergence(const std::string& reason) override { replica_.stop_on_divergence(reason); }
   bool has_history_position(HistoryPosition position) const override;

@@ -82,7 +82,7 @@ ServiceMachine::ServiceMachine(const NodeContext& context, ChannelTable& channel
   }
 }
 
-Result<> ServiceMachine::apply_command(Command command, EntryTime time) {
+Result<> ServiceMachine::apply_command(const Command& command, EntryTime time) {
   const NodeId peer = get_command_peer(command.tag);
   const CommandType type = get_command_type(command.tag);
   if (!is_valid_peer(peer) || (type != CommandType::kMessages &&

@@ -16,7 +16,7 @@ class ServiceMachine : public StateMachine {
  public:
   ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service);
 
-  Result<> apply_command(Command command, EntryTime time) override;
+  Result<> apply_command(const Command& command, EntryTime time) override;
   void prefetch_commands(std::span<const Command> commands) override;
   void on_history_started(HistoryId id) override;
   void save_state(CheckpointWriter& checkpoint) const override;

@@ -71,7 +71,7 @@ class TradeRecorder final : public ServiceMachine {
         state_{state},
         trades_{trades} {}
 
-  Result<> apply_command(Command command, EntryTime time) override {
+  Result<> apply_command(const Command& command, EntryTime time) override {
     record_progress();  // A confirmation discards messages, also those of a checkpoint.
     const Result<> result = ServiceMachine::apply_command(command, time);
     while (engine_.has_unfinished_command()) {

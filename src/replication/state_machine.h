@@ -86,7 +86,7 @@ class StateMachine {
   /// Applies a committed command. Every replica applies the same commands, in the same order, with
   /// the same `time`, whose two clocks never decrease. Fails, and applies no part of the command,
   /// if this build does not know all of it. The replica then stops: skipping it would diverge.
-  [[nodiscard]] virtual Result<> apply_command(Command command, EntryTime time) = 0;
+  [[nodiscard]] virtual Result<> apply_command(const Command& command, EntryTime time) = 0;
   /// In a backlog, announces the next commands so that their cache misses overlap.
   virtual void prefetch_commands(std::span<const Command> /*commands*/) {}
 

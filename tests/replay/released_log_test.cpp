@@ -55,7 +55,7 @@ class OutputHasher final : public ServiceMachine {
         has_flat_checkpoints_{has_flat_checkpoints} {}
 
   /// A command can discard messages, so those of the previous one are hashed first.
-  Result<> apply_command(Command command, EntryTime time) override {
+  Result<> apply_command(const Command& command, EntryTime time) override {
     hash_new_messages();
     if (command_count_++ % kConversionInterval == 0 && has_flat_checkpoints_) {
       expect_exact_conversion();

@@ -23,7 +23,7 @@ class HashChain final : public Application, public StateMachine {
 
   static constexpr CommandTag kLongCommandTag = 7;
 
-  Result<> apply_command(Command command, EntryTime time) override {
+  Result<> apply_command(const Command& command, EntryTime time) override {
     if (command.tag == unknown_tag) {
       return make_error("tag {} is unknown", command.tag);
     }
