@@ -1,17 +1,19 @@
-# recurring_stalls_repeat_elections: stalls that are over a second apart never lengthen the leader timeout
+# recurring_stalls_repeat_elections: stalls that were over a second apart never lengthened the leader timeout
 
-Status: open. Nothing is lost.
+Status: fixed.
 
-Found by: `test_fleet_on_two_cpus_does_not_loop_through_elections`, whose polling cases sometimes fail if other work also uses the two CPUs.
+Found by: `test_fleet_on_two_cpus_does_not_loop_through_elections`, whose polling cases sometimes failed if other work also used the two CPUs.
 
-Symptom: One of nine groups changes its view every few seconds, so the test never sees 3 s without a change. The logs show silences of 50 to 60 ms.
+Symptom: One of nine groups changed its view every few seconds, so the test never saw 3 s without a change. The logs showed silences of 50 to 60 ms.
 
-Cause: `LeaderTimeout` doubles only at a second view change within 20 timeouts, which is 1 s at 50 ms. A timeout after which the same leader answers
-again does not count. The handover of a starved leader is not involved: six runs with the early handover and six without it logged no handover.
+Cause: `LeaderTimeout` doubled only at a second view change within 20 timeouts, which is 1 s at 50 ms. A timeout after which the same leader answered
+again did not count. A period of 200 timeouts would also have delayed the failover after real faults, and one run with it still failed.
 
-Fix: None yet. A period of 200 timeouts, or counting each false timeout, would also delay the failover after an earlier fault, and needs the fault tests' runs.
-One run with 200, beside two other fleets on the same CPUs, still failed.
+Fix: A backup records a silence of its leader, and counts it as a stall if the same process answers within 400 ms, whether or not an election followed.
+From the second stall in 30 s, each that exceeds the timeout doubles it, up to 400 ms (`StallTimeout`). Stalls of over half of it preserve it. It halves
+after eight times the interval between two stalls, so a burst is forgotten in seconds, and rare stalls are remembered for minutes.
 
-Test: `HandoverTest.KnownBugRecurringStallsLengthenTheTimeout`.
+Test: `LeaderStallTest.*`. Without the fix, each of its stalls causes an election.
 
-Cost: None.
+Cost: While stalls recur, and for up to 4 minutes for each doubling, a failover without a crash hint takes up to 400 ms instead of `leader_timeout`.
+A `leader_timeout` of 400 ms or more, which `cluster init` gives to a small host, is unaffected.

@@ -37,6 +37,10 @@ void Election::on_status(std::uint8_t peer_index, const Status& status) {
     }
     if (!status.is_request) {
       peer.reply_expiry_time = group_.active_time + timeout_.get_duration();
+      if (leader_silence_ && leader_silence_->nonce == status.nonce &&
+          peer_index == get_view_owner(leader_silence_->view)) {
+        record_leader_stall();
+      }
     }
   }
   const bool is_from_owner =
@@ -97,6 +101,9 @@ bool Election::on_leader_message(std::uint8_t peer_index, std::uint64_t view) {
   if (group_.active_time >= crash_hint_expiry_time_) {
     set_role(ReplicaRole::kBackup);
     has_timed_out_ = false;
+    if (leader_silence_ && leader_silence_->view == view) [[unlikely]] {
+      record_leader_stall();
+    }
   }
   return true;
 }
@@ -240,6 +247,10 @@ void Election::check_timeout() {
     factor = kNewGroupTimeoutFactor;
   }
   const Duration silence = group_.active_time - contact_time_;
+  if (role_ == ReplicaRole::kBackup && silence >= group_.config.leader_timeout) {
+    const std::uint64_t view = state_.get_view();
+    leader_silence_ = {view, peers_[get_view_owner(view)].nonce, contact_time_};
+  }
   if (role_ == ReplicaRole::kLeaderless || silence < factor * timeout_.get_duration()) {
     return;
   }
@@ -255,6 +266,11 @@ void Election::check_timeout() {
                silence / 1ms);
   group_.metrics.leader_timeouts.add();
   set_role(ReplicaRole::kLeaderless);
+}
+
+void Election::record_leader_stall() {
+  timeout_.on_stall(group_.active_time, group_.active_time - leader_silence_->start_time);
+  leader_silence_.reset();
 }
 
 const Status* Election::find_connected_status(std::uint8_t peer_index) const {

@@ -48,6 +48,13 @@ class Election {
     Duration reply_expiry_time{};  // Until then, the link counts as working in both directions.
   };
 
+  /// A silence of at least `leader_timeout`. It was a stall if the same process answers again.
+  struct LeaderSilence {
+    std::uint64_t view = 0;
+    std::uint64_t nonce = 0;
+    Duration start_time{};
+  };
+
   [[nodiscard]] Status make_status() const;
   [[nodiscard]] bool check_peer_history(std::uint8_t peer_index, const Status& status);
   void send_status(std::uint8_t peer_index, bool is_request);
@@ -57,6 +64,7 @@ class Election {
   void adopt_view(std::uint64_t view);
   [[nodiscard]] bool is_waiting_for_disks() const;
   void check_timeout();
+  void record_leader_stall();
   /// Nothing commits until all three have left view 0. Otherwise a group that then loses the other
   /// two disks would start again as a new one.
   [[nodiscard]] bool needs_every_reply() const { return log_.get_last_index() == 0; }
@@ -78,6 +86,7 @@ class Election {
   ReplicaRole role_ = ReplicaRole::kLeaderless;
   std::array<Peer, kReplicaCount> peers_;
   Duration contact_time_{};  // Of the last message that sustains `role_`.
+  std::optional<LeaderSilence> leader_silence_;
   Duration view_start_time_{};
   Duration next_status_time_{};
   Duration crash_hint_expiry_time_{};  // Until then, the leader's queued messages are no contact.

@@ -4,16 +4,22 @@
 #include <optional>
 
 #include "core/time.h"
+#include "replication/stall_timeout.h"
 
 namespace kestrel::replication {
 
 /// A timeout that doubles while view changes follow each other closely, so that an overloaded host
-/// does not loop through elections, and halves after each stable period.
+/// does not loop through elections, and halves after each stable period. It is at least the
+/// StallTimeout.
 class LeaderTimeout {
  public:
-  explicit LeaderTimeout(Duration base) : base_{base}, duration_{base} {}
+  explicit LeaderTimeout(Duration base) : base_{base}, duration_{base}, stall_timeout_{base} {}
 
-  [[nodiscard]] Duration get_duration() const { return duration_; }
+  [[nodiscard]] Duration get_duration() const {
+    return std::max(duration_, stall_timeout_.get_duration());
+  }
+
+  void on_stall(Duration now, Duration silence) { stall_timeout_.on_stall(now, silence); }
 
   void on_view_change(Duration now) {
     if (stable_time_) {
@@ -23,6 +29,7 @@ class LeaderTimeout {
   }
 
   void poll(Duration now) {
+    stall_timeout_.poll(now);
     if (!stable_time_ || now < *stable_time_) {
       return;
     }
@@ -40,6 +47,7 @@ class LeaderTimeout {
 
   Duration base_;
   Duration duration_;
+  StallTimeout stall_timeout_;
   std::optional<Duration> stable_time_;  // When the current period ends, if no view changes.
 };
 

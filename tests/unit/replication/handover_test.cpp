@@ -120,25 +120,6 @@ TEST_F(HandoverTest, HandoversDoNotLengthenTheTimeout) {
   }
 }
 
-/// Expected to fail: recurring_stalls_repeat_elections in journal/bugs.
-TEST_F(HandoverTest, KnownBugRecurringStallsLengthenTheTimeout) {
-  config.replication.prefer_first_replica = false;
-  start_replica(0);
-  run_for(3s);
-  bool has_view_changed = false;
-  for (int round = 0; round < 10; ++round) {
-    const std::uint64_t view = get_replica(0).get_view();
-    Host& leader = hosts[get_replica(0).get_leader_index()];
-    leader.is_paused = true;
-    run_for(80ms);
-    leader.is_paused = false;
-    run_for(2s);
-    ASSERT_TRUE(run_until_healthy());
-    has_view_changed = get_replica(0).get_view() != view;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_view_changed), "has_view_changed");
-}
-
 class SlowLeaderTest : public RunningGroupTest {
  protected:
   SlowLeaderTest() {
