@@ -1,7 +1,6 @@
 # replica_stays_failed_after_read_error: a running replica stayed `failed` after a transient read error of its log
 
-Status: partly fixed. A start first checks who owns the data directory, and that decides which services the node creates. If a listing or an open
-fails in that check, the replica stays `failed` until it is restarted. Nothing is lost.
+Status: fixed.
 
 Found by: the simulator.
 
@@ -11,8 +10,9 @@ Cause: Only a starting replica repeated a failed read. In a running one, a read 
 
 Fix: Such a replica leaves its group, as after a failed write, and repeats the read every 100 ms in the background. It changes nothing meanwhile, so it is still
 intact when it rejoins. A lasting error still needs a restart, at which the peers' copies can replace the data.
+A start first checks who owns the data directory, which decides the node's services. If a listing or an open fails there, the process creates the node again until it succeeds.
 
 Test: `IoErrorTest.RunningReplica*`. The simulator's repair of `group_read_failure` no longer restarts the replicas.
-`IoErrorTest.KnownBugStartContinuesAfterTheFirstListingFails` shows what remains. [A later fix](leader_stays_failed_after_read_error.md) covers a leader's and a start's other reads.
+`test_start_waits_until_the_replica_state_is_readable` covers the first check. [A later fix](leader_stays_failed_after_read_error.md) covers a leader's and a start's other reads.
 
-Cost: None.
+Cost: A process that waits for that check answers no HTTP request; it logs the error at least once a second.

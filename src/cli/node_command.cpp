@@ -67,6 +67,26 @@ bool wait_until_healthy(const NodeRuntime& runtime, const std::stop_token& stop_
   return true;
 }
 
+/// The owner of a replica's directory decides which services the node has, so this repeats the
+/// construction until that is readable.
+template <typename NodeType>
+Result<std::unique_ptr<NodeType>> create_node(const NodeContext& context, Disk& disk) {
+  auto node = std::make_unique<NodeType>(context, disk);
+  if constexpr (requires { node->get_replica(); }) {
+    for (Duration delay = 100ms; node->get_replica().is_directory_unreadable();
+         delay = std::min<Duration>(2 * delay, 1s)) {
+      const Error error = node->get_replica().check_directory().error();
+      spdlog::error("waiting until the data directory is readable: {}", error.message);
+      node.reset();
+      if (NodeRuntime::wait_for_stop_signal(delay)) {
+        return tl::unexpected{error};
+      }
+      node = std::make_unique<NodeType>(context, disk);
+    }
+  }
+  return node;
+}
+
 template <typename NodeType>
 Result<> run_node_with_disk(NodeRuntime& runtime) {
   const NodeConfig& config = runtime.get_node_config();
@@ -76,7 +96,9 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto disk = runtime.open_disk();
   KESTREL_RETURN_IF_ERROR(disk);
   add_disk_stall_route(runtime);
-  const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
+  auto created_node = create_node<NodeType>(runtime.get_context(), **disk);
+  KESTREL_RETURN_IF_ERROR(created_node);
+  const std::unique_ptr<NodeType> node = std::move(*created_node);
   std::jthread record_thread;
   std::unique_ptr<feed::FeedService> feed_service;
   std::unique_ptr<record::RecordService> record_service;

@@ -42,6 +42,8 @@ class NodeRuntime {
   [[nodiscard]] Result<Disk*> open_disk();
   /// Calls `function` and waits for it. Threads that it starts inherit the background CPUs.
   [[nodiscard]] Result<> call_on_background_cpus(const std::function<Result<>()>& function) const;
+  /// Precedes `run`. Returns whether SIGTERM or SIGINT arrived within `timeout`.
+  [[nodiscard]] static bool wait_for_stop_signal(Duration timeout);
 
   /// Drives `node` until SIGTERM or SIGINT, or until the release proves too old for the cluster.
   /// SIGHUP or POST /reload reloads the other nodes' addresses and `max_rule_version`.

@@ -50,9 +50,10 @@ Result<> DurableState::load_file() {
 
 Result<> DurableState::check_file() const {
   TolerantReader reader{disk_};
-  return read_checksummed_file(reader, kFileName, kVersions).and_then([this](const auto& file) {
-    return check_owner(decode_record(file.payload));
-  });
+  const auto file = read_checksummed_file(reader, kFileName, kVersions);
+  group_.record_read_error(file ? std::nullopt : reader.get_error());
+  KESTREL_RETURN_IF_ERROR(file);
+  return check_owner(decode_record(file->payload));
 }
 
 Result<> DurableState::check_owner(const std::optional<Record>& file) const {

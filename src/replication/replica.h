@@ -33,6 +33,8 @@ class Replica {
   /// Fails if the data directory is another replica's or cluster's, or has diverged. The first
   /// on_poll then fails too, and the caller must not write to it. Every call has the same result.
   [[nodiscard]] Result<> check_directory() const { return directory_check_; }
+  /// True if check_directory failed on an I/O error, so that a new Replica may pass it.
+  [[nodiscard]] bool is_directory_unreadable() const { return is_directory_unreadable_; }
 
   /// Takes the datagrams of kind kReplication. Never calls the state machine.
   void on_datagram(const Datagram& datagram, ClockReading now);
@@ -196,6 +198,7 @@ class Replica {
   replication::Marker marker_{disk_};
   replication::DurableState state_{group_, disk_, marker_};
   const Result<> directory_check_ = state_.check_file();
+  const bool is_directory_unreadable_ = group_.read_error.has_value();
   replication::ReplicatedLog log_{group_, disk_, marker_, state_};
   replication::DigestChecker digests_{group_};
   replication::Applier applier_;

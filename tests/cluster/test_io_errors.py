@@ -76,6 +76,28 @@ def test_failed_listing_at_a_sequencers_start_is_no_crash(cluster):
         wait_until(lambda: not has_started(), "the replica to end")
 
 
+@pytest.mark.parametrize("name", ["sequencer-1", "engine-0-1"])
+def test_start_waits_until_the_replica_state_is_readable(cluster, name, tmp_path):
+    node = cluster.nodes[name]
+    cluster.run_command("down", name)
+
+    def fetch_state():
+        return next((status["state"] for status in cluster.fetch_running_nodes()
+                     if status["name"] == name), None)
+
+    log_path = tmp_path / "replica.log"
+    with log_path.open("w") as log, subprocess.Popen(
+            [*build_strace_command("openat", [node.data_directory / "replica.state"], "1..6"),
+             KESTREL, name.split("-")[0], "--config", cluster.config_path, "--node", name],
+            stdout=log, stderr=log, start_new_session=True) as process:
+        try:
+            wait_until(lambda: fetch_state() in ["backup", "leader", "failed"], "the start to end")
+            assert fetch_state() != "failed"
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+    assert "waiting until the data directory is readable" in log_path.read_text()
+
+
 @pytest.mark.parametrize("system_call", ["pread64", "getdents64"])
 def test_new_generation_is_identical_or_refused_after_each_failed_call(start_exchange, tmp_path,
                                                                        system_call):

@@ -1,8 +1,6 @@
 // The replicas share a disk, so each error affects all three. HashChain fails a test in which a
 // committed command is lost.
 
-#include <gtest/gtest-spi.h>
-
 #include "replication/log_segment.h"
 #include "running_group_test.h"
 
@@ -155,13 +153,16 @@ TEST(IoErrorTest, StartContinuesAfterAnyOneCallFails) {
   }
 }
 
-/// Expected to fail: replica_stays_failed_after_read_error in journal/bugs.
-TEST(IoErrorTest, KnownBugStartContinuesAfterTheFirstListingFails) {
+TEST(IoErrorTest, FailedFirstListingDiffersFromARefusedDirectory) {
   SharedDiskGroup group;
   group.kill_replica(0);
   group.hosts[0].disk.fail_calls(0);
   group.start_replica(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.run_until_healthy(1s)), "run_until_healthy");
+  EXPECT_TRUE(group.get_replica(0).is_directory_unreadable());
+  group.replace_host(0, group.hosts[1].disk.copy_image());
+  group.start_replica(0);
+  EXPECT_FALSE(group.get_replica(0).check_directory());
+  EXPECT_FALSE(group.get_replica(0).is_directory_unreadable());
 }
 
 TEST(IoErrorTest, UnreadableSectorsAfterTheSyncedEntriesLoseNothing) {
