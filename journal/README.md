@@ -24,6 +24,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [When a control is confirmed](controls.md)
 - [Exact request ids](request-ids.md)
 - [One outcome for a request, and one reading of a firm's accounts](request-outcomes.md)
+- [Firm history](firm-history.md)
 
 ## Engines
 

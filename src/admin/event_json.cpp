@@ -96,6 +96,15 @@ struct BodyDescriber {
   Json operator()(const FirmAssignment& body) const {
     return {{"firm", trim_text(body.firm_name)}};
   }
+  Json operator()(const AccountMove& body) const {
+    return {{"account_id", body.account_id},
+            {"previous_firm_id", body.previous_firm_id},
+            {"firm_id", body.firm_id}};
+  }
+  Json operator()(const MoveBoundary& body) const {
+    return {{"move_sequence", body.move_sequence},
+            {"last_match_number", fmt::format("{}", body.last_match_number)}};
+  }
   Json operator()(const PositionLimit& body) const { return describe_position_limit(body); }
   Json operator()(const InstrumentLimits& body) const {
     return {{"symbol", trim_text(body.symbol)},

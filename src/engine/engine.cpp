@@ -6,6 +6,7 @@
 
 #include "core/checkpoint_section.h"
 #include "engine/request_prefetch.h"
+#include "wire/account_move.h"
 #include "wire/order_rename.h"
 
 namespace kestrel {
@@ -299,6 +300,19 @@ std::vector<OrderEvent> Engine::list_open_orders(AccountId account_id) const {
     }
   }
   return orders;
+}
+
+// An engine that was added after a move has no control for it, but a later market open.
+Sequence Engine::get_next_control_sequence(AccountId account_id) const {
+  if (rule_version_ < RuleVersion::kRelease041) {
+    return {};
+  }
+  const AccountIndex index = accounts_.find_index(account_id);
+  const Sequence base{get_generation_base(get_generation(Sequence{last_order_reference_}))};
+  return std::max(
+             {base, stamps_.get_open_sequence(),
+              index == kNoAccountIndex ? base : accounts_.read_control(index).control_sequence}) +
+         1;
 }
 
 Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {
@@ -788,6 +802,10 @@ void Engine::apply_event(const StreamEvent& event) {
       return report_usage(event);
     case EventType::kPositionLimitSet:
       return apply_control(event.get_body<PositionLimit>().account_id, event.sequence);
+    case EventType::kAccountMoved:
+      apply_control(event.get_body<AccountMove>().account_id, event.sequence);
+      return channels_.send_message(
+          make_sequencer_node(), MoveReport{.boundary = {event.sequence, get_last_match_number()}});
     case EventType::kInstrumentLimitsSet:
       return stamps_.on_control(event.get_body<InstrumentLimits>().instrument_id, event.sequence);
     case EventType::kEngineSetChanged: {
@@ -809,6 +827,7 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kSettingLinked:
     case EventType::kAccountBound:
     case EventType::kFirmAssigned:
+    case EventType::kMoveApplied:
     case EventType::kNextBalanceSet:
     case EventType::kCreditRetained:
     case EventType::kOperatorChanged:
@@ -951,15 +970,18 @@ void Engine::set_market(const MarketState& market, Sequence sequence) {
     feed_.write_system_event(was_open ? itch::SystemCode::kMarketClose
                                       : itch::SystemCode::kMarketOpen);
   }
+  // An added engine can have started with an open genesis.
+  if (market_.is_open() && (!was_open || rule_version_ >= RuleVersion::kRelease041)) {
+    stamps_.on_market_open(sequence);
+  }
   if (market_.is_open() && !was_open) {
-    start_day(sequence);
+    start_day();
   } else if (!market_.is_open() && was_open) {
     close_day();
   }
 }
 
-void Engine::start_day(Sequence sequence) {
-  stamps_.on_market_open(sequence);
+void Engine::start_day() {
   auctioneer_.start_day();
   steps_.add_step([this, index = AccountIndex{0}]() mutable {
     if (index == accounts_.get_account_count()) {

@@ -59,6 +59,8 @@ class Engine : public Service {
   [[nodiscard]] std::vector<const Order*> list_displayed_orders() const;
   /// Returns the account's open orders, oldest first. No command is unfinished.
   [[nodiscard]] std::vector<OrderEvent> list_open_orders(AccountId account_id) const;
+  /// See OrderEvent::next_control_sequence.
+  [[nodiscard]] Sequence get_next_control_sequence(AccountId account_id) const;
   /// Returns whether the instrument's auction is priced and unfinished.
   [[nodiscard]] bool has_cross(InstrumentId instrument_id) const {
     return crosses_.has_cross(instrument_id);
@@ -145,7 +147,7 @@ class Engine : public Service {
   void change_instrument(const Instrument& instrument);
   void set_instrument(const Instrument& instrument, bool is_moved_here = false);
   void set_market(const MarketState& market, Sequence sequence);
-  void start_day(Sequence sequence);
+  void start_day();
   void close_day();
   /// Starts the feed's session for the current day, if it is due and every symbol is known.
   void start_feed_session();

@@ -36,6 +36,7 @@ class StampTable {
     newest_control_sequence_ = std::max(newest_control_sequence_, sequence);
   }
   void on_market_open(Sequence sequence) { open_sequence_ = sequence; }
+  [[nodiscard]] Sequence get_open_sequence() const { return open_sequence_; }
 
   /// A stamp that is as far ahead of `entry_time` predates a restart of the whole group.
   [[nodiscard]] bool is_expired(GatewayId gateway_id, LogTime entry_time) const {

@@ -83,6 +83,7 @@ void EngineReplay::append_event(const OrderEvent& event) {
   added.position = {cursor_.index, next_ordinal_++};
   added.time = cursor_.get_time().wall;
   added.day_number = engine_->get_market().get_day_number();
+  added.next_control_sequence = engine_->get_next_control_sequence(event.account_id);
 }
 
 }  // namespace kestrel::record

@@ -245,7 +245,7 @@ Result<std::string> RecordService::serve_page(const ReceivedRequest& request, bo
            return is_open_orders ? reader_.list_open_orders(body->header, body->rows, *index)
                                  : reader_.read_events(body->header, body->rows, *index);
          })
-      .map([](const EventPage& page) { return encode_record_body(page.header, page.rows); });
+      .map([&](EventPage page) { return encode_event_page(std::move(page), body->header); });
 }
 
 Result<std::string> RecordService::serve_ranges() {

@@ -61,6 +61,7 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kTradingRulesChanged:
     case kOperatorChanged:
     case kBreakOrdered:
+    case kMoveApplied:
       return EventPosition::kAlone;
     // Imports, logins and the start of a day have any number of these.
     case kAccountCreated:
@@ -73,6 +74,7 @@ EventPosition classify_event(const StreamEvent& event, const StreamEvent* previo
     case kBalanceSet:
     case kCreditRetained:
     case kLastPriceSet:
+    case kAccountMoved:
     case kFirmAssigned:
     case kAccountClosed:
       break;
@@ -87,7 +89,8 @@ bool is_requested(const StreamEvent& event) {
   return event.type != kTradeReport && event.type != kEpochGranted &&
          event.type != kKillConfirmed && event.type != kCreditRetained &&
          event.type != kInstrumentStatus && event.type != kBreakOrdered &&
-         event.type != kLastPriceSet && !is_firm_action(event, FirmAction::kConfirmKill);
+         event.type != kLastPriceSet && event.type != kMoveApplied &&
+         !is_firm_action(event, FirmAction::kConfirmKill);
 }
 
 /// For a transfer, and for an audit record without a hash. Exact for an action whose event has all

@@ -158,6 +158,7 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
   derive_trading_data(state, commands, options.is_restore, has_041_rules)
       .append_genesis_events(genesis.instruments, genesis.reference_events);
   data.get_operator_table().append_genesis_events(genesis.reference_events);
+  data.get_firm_history().append_genesis_events(genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {
     genesis.logins.push_back(login);
     if (!has_041_rules) {

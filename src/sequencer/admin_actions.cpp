@@ -43,7 +43,8 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   } else if (event.type == kAccountClosed) {
     free_credit(request, event.account_id);
   } else if (event.type == kFirmAssigned) {
-    assign_linked_accounts(event);
+    assign_linked_accounts(request, event);
+    record_move(request, event);
   } else if (event.type == kPositionLimitSet) {
     state_.publish_event(make_setting_link<PositionLimit>(event));
   } else if (event.type == kNextBalanceSet) {
@@ -65,6 +66,9 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
 void AdminActions::commit_import_step(CompletedRequest& request, const ImportStep& step,
                                       bool is_new_account) {
   if (StreamEvent event = step.event; event.type == kFirmAssigned || is_new_account) {
+    if (event.type == kFirmAssigned) {
+      record_move(request, event);
+    }
     publish_and_forward(request, event, 0);
   } else {
     commit_event(request, event, /*is_new_account=*/false, /*is_login_change=*/!step.is_creation);
@@ -314,11 +318,27 @@ void AdminActions::on_status_report(const InstrumentStatus& status) {
   commit_event(outcome, make_event(kInstrumentChanged, kNoAccount, instrument));
 }
 
-void AdminActions::assign_linked_accounts(const StreamEvent& event) {
+// An account that no gateway has ever owned has no event to attribute, so it needs no engine.
+void AdminActions::record_move(CompletedRequest& request, const StreamEvent& assignment) {
+  const AccountLedger ledger = *state_.find_ledger(assignment.account_id);
+  const FirmId firm_id = assignment.get_body<FirmAssignment>().firm_id;
+  if (state_.get_rule_version() < RuleVersion::kRelease041 || firm_id == ledger.firm_id ||
+      (is_initial_epoch(ledger.epoch) && !state_.is_inherited_account(ledger.account_id))) {
+    return;
+  }
+  StreamEvent event =
+      make_event(kAccountMoved, kNoAccount,
+                 AccountMove{state_.get_last_sequence() + 1, ledger.account_id, ledger.firm_id,
+                             firm_id, state_.get_market().engine_count});
+  publish_and_forward(request, event, select_engines(event));
+}
+
+void AdminActions::assign_linked_accounts(CompletedRequest& request, const StreamEvent& event) {
   const auto assignment = event.get_body<FirmAssignment>();
   if (assignment.firm_id != state_.find_ledger(event.account_id)->firm_id) {
     for (const AccountId account_id : list_linked_accounts(event.account_id, state_)) {
       StreamEvent linked_event = make_event(kFirmAssigned, account_id, assignment);
+      record_move(request, linked_event);
       state_.publish_events({&linked_event, 1});
       withdrawals_.on_event_published(linked_event);
     }

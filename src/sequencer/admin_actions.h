@@ -92,7 +92,9 @@ class AdminActions {
   void commit_firm_change(CompletedRequest& request, StreamEvent event);
   void free_credit(CompletedRequest& request, AccountId account_id);
   void confirm_firm_kill(FirmId firm_id);
-  void assign_linked_accounts(const StreamEvent& event);
+  /// Precedes the publication of `assignment`.
+  void record_move(CompletedRequest& request, const StreamEvent& assignment);
+  void assign_linked_accounts(CompletedRequest& request, const StreamEvent& event);
   [[nodiscard]] bool apply_next_balance();
   void disable_accounts(CompletedRequest& request, const Username& username);
   [[nodiscard]] EngineMask select_engines(const StreamEvent& event) const;

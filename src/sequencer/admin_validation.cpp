@@ -104,6 +104,8 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
     case EventType::kLastPriceSet:
+    case EventType::kAccountMoved:
+    case EventType::kMoveApplied:
     case EventType::kTradingRulesChanged:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:
@@ -331,6 +333,8 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
       return check_break_order(event.get_body<BreakOrder>(), state);
     case EventType::kInstrumentStatus:
     case EventType::kLastPriceSet:
+    case EventType::kAccountMoved:
+    case EventType::kMoveApplied:
     case EventType::kCreditRetained:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:

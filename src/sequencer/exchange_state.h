@@ -83,6 +83,10 @@ class ExchangeState {
   [[nodiscard]] RuleVersion get_rule_version() const { return rule_version_; }
   void set_rule_version(RuleVersion version) { rule_version_ = version; }
   [[nodiscard]] std::uint8_t get_generation() const { return genesis_.generation; }
+  /// Returns whether an earlier generation has had the existing account.
+  [[nodiscard]] bool is_inherited_account(AccountId account_id) const {
+    return genesis_.generation > 0 && ledgers_.find_index(account_id) < genesis_.accounts.size();
+  }
   /// Net exposure compares the engines' counters with the ledgers' positions. In a generation that
   /// was converted from checkpoint format 1, each group has counted from a different trade.
   [[nodiscard]] bool supports_net_mode() const {

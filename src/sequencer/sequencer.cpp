@@ -217,6 +217,10 @@ void Sequencer::on_message(NodeId engine, const UsageReport& report) {
   admin_.on_usage_report(engine, report);
 }
 
+void Sequencer::on_message(NodeId /*engine*/, const MoveReport& report) {
+  state_.publish_event(make_event(EventType::kMoveApplied, kNoAccount, report.boundary));
+}
+
 /// Each trade prefetches the ledgers of a later one, so that the misses overlap the work.
 std::size_t Sequencer::apply_trades(Bytes messages) {
   constexpr std::size_t kPrefetchDistance = kPrefetchBatchSize / 2 * sizeof(Trade);

@@ -58,6 +58,7 @@ class Sequencer final : public Service {
   void on_message(NodeId engine, const CommandApplied& confirmation);
   void on_message(NodeId engine, const StatusReport& report);
   void on_message(NodeId engine, const UsageReport& report);
+  void on_message(NodeId engine, const MoveReport& report);
   void on_message(NodeId /*engine*/, const FinalCounters& counters) {
     admin_.get_engine_sets().on_final_counters(counters);
   }

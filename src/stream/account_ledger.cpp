@@ -89,6 +89,8 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
     case EventType::kLastPriceSet:
+    case EventType::kAccountMoved:
+    case EventType::kMoveApplied:
     case EventType::kTradingRulesChanged:
     case EventType::kPositionLimitSet:
     case EventType::kInstrumentLimitsSet:

@@ -48,6 +48,9 @@ ReferenceKey get_reference_key(const StreamEvent& event) {
       return {event.type, {}, to_underlying(event.get_body<FirmChange>().firm.id)};
     case EventType::kOperatorChanged:
       return {event.type, event.get_body<Operator>().name, 0};
+    case EventType::kAccountMoved:  // No event makes one of these redundant.
+    case EventType::kMoveApplied:
+      return {event.type, {}, to_underlying(event.sequence)};
     case EventType::kBreakOrdered:
     case EventType::kLastPriceSet:
     case EventType::kTradeBroken:
@@ -129,6 +132,10 @@ void ReferenceData::apply_event(const StreamEvent& event) {
       break;
     case EventType::kOperatorChanged:
       operator_table_.set_operator(event.get_body<Operator>());
+      break;
+    case EventType::kAccountMoved:
+    case EventType::kMoveApplied:
+      firm_history_.apply_event(event);
       break;
     case EventType::kBreakOrdered:
     case EventType::kLastPriceSet:

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/reference_data.h"
+#include "stream/firm_history.h"
 #include "stream/operator_table.h"
 #include "stream/risk_settings.h"
 #include "stream/trading_data.h"
@@ -48,6 +49,7 @@ class ReferenceData {
   [[nodiscard]] const RiskSettings& get_risk_settings() const { return risk_settings_; }
   [[nodiscard]] const TradingData& get_trading_data() const { return trading_data_; }
   [[nodiscard]] const OperatorTable& get_operator_table() const { return operator_table_; }
+  [[nodiscard]] const FirmHistory& get_firm_history() const { return firm_history_; }
   /// Its `engine_count` is never 0.
   [[nodiscard]] MarketState get_market_state() const { return market_state_; }
 
@@ -66,6 +68,7 @@ class ReferenceData {
   TradingData trading_data_;
   RiskSettings risk_settings_;
   OperatorTable operator_table_;
+  FirmHistory firm_history_;
 };
 
 }  // namespace kestrel

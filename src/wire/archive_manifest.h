@@ -50,13 +50,13 @@ struct ArchiveManifest {
     load_fields(bytes, manifest.genesis_id, manifest.coverage.sequence,
                 manifest.coverage.day_number, manifest.first_day, manifest.engine_count,
                 manifest.first_instruments, manifest.instruments, manifest.firm_names,
-                manifest.accounts);
+                manifest.accounts, manifest.move_events);
     return manifest;
   }
   [[nodiscard]] ByteBuffer encode() const {
     CheckpointWriter writer;
     save_fields(writer, genesis_id, coverage.sequence, coverage.day_number, first_day, engine_count,
-                first_instruments, instruments, firm_names, accounts);
+                first_instruments, instruments, firm_names, accounts, move_events);
     return writer.take_bytes();
   }
 
@@ -72,6 +72,7 @@ struct ArchiveManifest {
   std::vector<Instrument> instruments;        // Indexed by InstrumentId.
   std::vector<FirmName> firm_names;           // Indexed by FirmId.
   std::vector<Account> accounts;
+  std::vector<GenesisEvent> move_events;  // See FirmHistory.
 };
 
 /// Returns whether `genesis` derives directly from the state of `generation`.

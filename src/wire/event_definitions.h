@@ -3,6 +3,7 @@
 #include <concepts>
 #include <cstdint>
 
+#include "wire/account_move.h"
 #include "wire/operator.h"
 #include "wire/stream_event.h"
 #include "wire/trade_break.h"
@@ -144,6 +145,12 @@ constexpr auto visit_event_definition(EventType type, auto visitor) {
           EventDefinition<AccountAmount>{{"credit_retained", kReference, kNone, kSequencer}});
     case EventType::kOperatorChanged:
       return visitor(EventDefinition<Operator>{{"operator_changed", kReference, kNone, kAdmin}});
+    case EventType::kAccountMoved:
+      return visitor(
+          EventDefinition<AccountMove>{{"account_moved", kReference, kEveryEngine, kSequencer}});
+    case EventType::kMoveApplied:
+      return visitor(
+          EventDefinition<MoveBoundary>{{"move_applied", kReference, kNone, kSequencer}});
     case EventType::kEngineSetChanged:
       return visitor(EventDefinition<EngineSetChange>{
           {"engine_set_changed", kReference, kRemovedEngines, kAdmin}});

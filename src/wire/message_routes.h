@@ -3,6 +3,7 @@
 #include <string>
 
 #include "core/node_id.h"
+#include "wire/account_move.h"
 #include "wire/admin_messages.h"
 #include "wire/engine_set_messages.h"
 #include "wire/event_definitions.h"
@@ -44,8 +45,8 @@ using GatewayToEngine =
                 SupersededEnterRequest, OrderLabel>;
 using SequencerToEngine = MessageList<EngineCommand, FirmControl, InstrumentHandover>;
 
-using EngineToSequencer =
-    MessageList<Trade, CommandApplied, StatusReport, UsageReport, BreakReport, FinalCounters>;
+using EngineToSequencer = MessageList<Trade, CommandApplied, StatusReport, UsageReport, BreakReport,
+                                      FinalCounters, MoveReport>;
 using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;

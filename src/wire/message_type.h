@@ -78,6 +78,7 @@ enum class MessageType : std::uint8_t {
   kFirmControl = 89,          // Sequencer to engine.
   kImportFinding = 90,        // Sequencer to admin node.
   kBreakReport = 96,          // Engine to sequencer.
+  kMoveReport = 92,           // Engine to sequencer.
   kBrokenExecution = 97,      // Engine to gateway.
   kOrderLabel = 102,          // Gateway to engine.
   kInstrumentHandover = 104,  // Sequencer to engine.

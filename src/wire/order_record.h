@@ -67,6 +67,9 @@ struct OrderEvent {
   std::uint8_t padding = 0;
   OrderAttributes attributes;
   OrderLabel label;  // Of kLabeled.
+  /// The event follows exactly those controls of its account that have a lower sequence. 0 before
+  /// RuleVersion::kRelease041.
+  Sequence next_control_sequence{};
 };
 
 /// An engine's messages to the sequencer, as of its applied entries.
@@ -96,7 +99,8 @@ struct RecordQuery {
   std::uint32_t day_number = 0;
   std::uint8_t generation = 0;  // An earlier one is read from the archive.
   Flag has_account_filter = false;
-  std::array<std::uint8_t, 2> padding{};
+  Flag accepts_whole_events = false;  // False in release 0.4.0. See RecordPage.
+  std::uint8_t padding = 0;
 };
 
 struct ArchiveRequest {
@@ -122,7 +126,8 @@ struct RecordPage {
   WallTime next_time;  // No event from `next_position` on is earlier.
   WallTime gap_time;   // For kMissing: no missing event is earlier.
   PageStatus status{};
-  std::array<std::uint8_t, 7> padding{};
+  Flag has_whole_events = false;  // Otherwise each row ends before `next_control_sequence`.
+  std::array<std::uint8_t, 6> padding{};
 };
 
 /// A position from which a replay can start.
@@ -162,7 +167,7 @@ struct RejectRecord {
   Symbol symbol{};  // All zeros if unknown.
   Username username{};
   ClientOrderId client_order_id{};
-  std::array<std::uint8_t, 4> padding{};
+  std::uint32_t move_count = 0;  // Of the account's earlier moves; see FirmHistory.
 };
 
 /// Returns `header` followed by `rows`.
@@ -189,6 +194,39 @@ template <WireValue Header, WireValue Row>
   RecordBody<Header, Row> result{*header, std::vector<Row>(bytes.size() / sizeof(Row))};
   std::ranges::copy(bytes, std::as_writable_bytes(std::span{result.rows}).begin());
   return result;
+}
+
+/// The part of an OrderEvent that release 0.4.0 has.
+using TruncatedOrderEvent = std::array<std::byte, offsetof(OrderEvent, next_control_sequence)>;
+
+[[nodiscard]] inline std::string encode_event_page(RecordBody<RecordPage, OrderEvent> page,
+                                                   const RecordQuery& query) {
+  page.header.has_whole_events = query.accepts_whole_events;
+  if (page.header.has_whole_events) {
+    return encode_record_body(page.header, page.rows);
+  }
+  std::vector<TruncatedOrderEvent> rows;
+  rows.reserve(page.rows.size());
+  for (const OrderEvent& event : page.rows) {
+    rows.push_back(load_value<TruncatedOrderEvent>(to_bytes(event)));
+  }
+  return encode_record_body(page.header, rows);
+}
+
+/// Returns std::nullopt if `body` has the wrong size.
+[[nodiscard]] inline std::optional<RecordBody<RecordPage, OrderEvent>> decode_event_page(
+    std::string_view body) {
+  Bytes bytes = std::as_bytes(std::span{body});
+  const auto header = consume_value<RecordPage>(bytes);
+  if (!header || header->has_whole_events) {
+    return decode_record_body<RecordPage, OrderEvent>(body);
+  }
+  RecordBody<RecordPage, OrderEvent> page{*header};
+  while (const auto row = consume_value<TruncatedOrderEvent>(bytes)) {
+    std::ranges::copy(*row,
+                      std::as_writable_bytes(std::span{&page.rows.emplace_back(), 1}).begin());
+  }
+  return bytes.empty() ? std::optional{std::move(page)} : std::nullopt;
 }
 
 }  // namespace kestrel

@@ -48,6 +48,8 @@ enum class EventType : std::uint8_t {
   kFirmChanged = 88,
   kCreditRetained = 89,
   kOperatorChanged = 90,
+  kAccountMoved = 92,  // Requires RuleVersion::kRelease041, as the next does.
+  kMoveApplied = 93,
   kBreakOrdered = 104,  // Both kTradeBroken events follow once the engine has applied it.
   kLastPriceSet = 105,  // Precedes the kTradeBroken events. Requires RuleVersion::kRelease041.
   kEngineSetChanged = 108,

@@ -128,9 +128,16 @@ def desk(cluster):
 
 
 @pytest.fixture
-def fix_adapter(start_exchange, request):
+def exchange_settings():
+    """A test can parametrize it, for the fixtures that start its cluster."""
+    return []
+
+
+@pytest.fixture
+def fix_adapter(start_exchange, exchange_settings, request):
     """An indirect parameter selects the adapter's --client-transport."""
-    adapter = Adapter(start_exchange(), ["--client-transport", getattr(request, "param", "tcp")])
+    adapter = Adapter(start_exchange(*exchange_settings),
+                      ["--client-transport", getattr(request, "param", "tcp")])
     yield adapter
     adapter.close()
 

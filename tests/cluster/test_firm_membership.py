@@ -23,8 +23,8 @@ OWN_VALUES = {"account_id": MOVED_ID, "username": "MOVED", "name": "OWN", "firm"
 
 
 @pytest.fixture
-def cluster(start_exchange):
-    return start_exchange(options=["--admins", 2])
+def cluster(start_exchange, exchange_settings):
+    return start_exchange(*exchange_settings, options=["--admins", 2])
 
 
 @pytest.fixture
@@ -49,8 +49,8 @@ def send_query(node, command, values, token):
 
 
 def has_moved_account(text):
-    return any(pattern in text for pattern in (f",{MOVED_ID},", f":{MOVED_ID},", f"\n{MOVED_ID},",
-                                               "MOVED"))
+    return any(pattern in "\n" + text
+               for pattern in (f",{MOVED_ID},", f":{MOVED_ID},", f"\n{MOVED_ID},", "MOVED"))
 
 
 def execute_match(cluster, desk, login):
@@ -60,7 +60,7 @@ def execute_match(cluster, desk, login):
     wait_until(lambda: len(desk.export_trades()) == count + 2, "the trade")
 
 
-def test_no_query_of_any_admin_node_has_an_account_that_has_left(cluster, desk, operator):
+def test_no_query_of_any_admin_node_has_new_data_of_a_former_account(cluster, desk, operator):
     execute_match(cluster, desk, "MOVED")
     session = open_session(cluster, "MOVED")
     session.enter_order(1)
@@ -79,21 +79,32 @@ def test_no_query_of_any_admin_node_has_an_account_that_has_left(cluster, desk, 
     queries += [("orders export", {"cursor": cursor, "follow": follow})
                 for follow in ("true", "false")]
 
-    def list_queries_with_account(node):
+    def fetch_account_lines(node):
+        """Return the lines with the account, by the index of each query that has some."""
         responses = [send_query(node, *query, operator.token) for query in queries]
         assert all(response.status < 500 for response in responses)
-        return [query for query, response in zip(queries, responses)
-                if response.status == 200 and has_moved_account(response.text)]
+        return {index: list(filter(has_moved_account, response.text.splitlines()))
+                for index, response in enumerate(responses)
+                if response.status == 200 and has_moved_account(response.text)}
 
-    for node in nodes:
-        assert list_queries_with_account(node)[-3:] == queries[-3:]
+    def select_exports(lines):
+        return {index: lines[index] for index in lines if "account_id" not in queries[index][1]
+                and queries[index][0] in ("orders export", "trades export")}
+
     queries.reverse()  # No other query may refresh a cache before those that continue an export.
+    for node in nodes:
+        lines = fetch_account_lines(node)
+        assert list(lines)[:3] == [0, 1, 2]
     for node, firm in [(nodes[0], "RIVAL"), (nodes[0], "OWN"), (nodes[1], "RIVAL")]:
-        desk.run_command("account set-firm", MOVED_ID, firm)
+        desk.apply_action("account set-firm", MOVED_ID, firm)
+        execute_match(cluster, desk, "MOVED")
+        desk.export_orders()  # Waits until the record has the match.
+        new_lines = fetch_account_lines(node)
         if firm == "RIVAL":
-            assert list_queries_with_account(node) == []
+            assert new_lines == select_exports(lines)
         else:
-            assert list_queries_with_account(node)[:3] == queries[:3]
+            assert all(len(new_lines[index]) > len(lines[index]) for index in range(3))
+            lines = new_lines
 
 
 def test_query_that_waits_for_a_gateway_shows_nothing_after_the_move(cluster, desk, operator):
@@ -149,8 +160,11 @@ def test_pending_withdrawal_does_not_outlast_its_authority(cluster, desk, operat
     assert fetch_balance(desk, MOVED_ID) == "0.0000"
 
 
+@pytest.mark.parametrize(("exchange_settings", "expected_usernames"),
+                         [([], []), (["max_rule_version=3"], ["MOVED", None])])
 @pytest.mark.parametrize("removal", ["login unbind U00001 77001", "login delete U00001"])
-def test_rejects_have_only_the_usernames_of_the_callers_firm(cluster, desk, operator, removal):
+def test_rejects_have_only_the_usernames_of_the_callers_firm(cluster, desk, operator, removal,
+                                                             exchange_settings, expected_usernames):
     def list_usernames(caller):
         rejects = caller.fetch_json("orders rejects --account-id", MOVED_ID)["rejects"]
         return [reject["username"] for reject in rejects]
@@ -162,12 +176,14 @@ def test_rejects_have_only_the_usernames_of_the_callers_firm(cluster, desk, oper
                                                  FULL_QUANTITY + 1, account_index=1)
     desk.run_command("login update U00001 --enabled false")
     desk.run_command(removal)
-    assert list_usernames(operator) == ["MOVED", "U00001"]
+    if not exchange_settings or "unbind" in removal:  # Version 3 has no deleted login's firm.
+        assert list_usernames(operator) == ["MOVED", "U00001"]
     desk.run_command("account set-firm", MOVED_ID, "RIVAL")
-    assert list_usernames(desk.create_operator("rival", "viewer", "RIVAL")) == ["MOVED", None]
+    assert list_usernames(desk.create_operator("rival", "viewer", "RIVAL")) == expected_usernames
     assert list_usernames(desk) == ["MOVED", "U00001"]
 
 
+@pytest.mark.parametrize("exchange_settings", [[], ["max_rule_version=3"]])
 @pytest.mark.parametrize("output_format", ["csv", "jsonl"])
 def test_firms_export_resumes_after_the_last_rows_account_has_left(cluster, desk, operator,
                                                                    tmp_path, output_format):
@@ -230,17 +246,3 @@ def test_drop_copy_continues_while_another_shards_account_services_are_down(star
             kill_nodes(other_shard)
         open_session(cluster, 4).execute_order(1, side="S")
         copy.skip_to_message(ExecType="F")
-
-
-@pytest.mark.xfail(reason="drop_copy_follows_account_to_next_firm: no log orders a move and an "
-                          "order event", raises=pytest.fail.Exception, strict=True)
-def test_drop_copy_has_no_event_from_before_its_account_joined(cluster, desk, operator):
-    cluster.passwords["rival"] = desk.create_operator("rival", "viewer", "RIVAL").token
-    session = open_session(cluster, "MOVED")
-    session.enter_order(1, client_order_id="before")
-    desk.run_command("account set-firm", MOVED_ID, "RIVAL")
-    session.enter_order(1, client_order_id="after")
-    with contextlib.closing(DropCopy(cluster)) as server:
-        report = log_on(server, login="rival").receive_message()
-        if report["ClOrdID"] != "after":
-            pytest.fail(f"the first report is {report}")

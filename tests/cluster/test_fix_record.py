@@ -99,8 +99,10 @@ def test_drop_copy_has_the_trading_sessions_reports_and_only_the_firms(cluster, 
     copy.expect_message(ExecType=0, ClOrdID="next", OrderQty=5)
 
 
-def test_drop_copy_reports_an_account_that_left_the_firm_during_its_absence(cluster, desk,
-                                                                            fix_adapter, drop_copy):
+@pytest.mark.parametrize("exchange_settings", [["max_rule_version=3"]])
+def test_drop_copy_reports_an_account_that_left_the_firm_before_the_activation(cluster, desk,
+                                                                               fix_adapter,
+                                                                               drop_copy):
     desk.run_command("account create 5001 --firm ACME")
     copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0])

@@ -107,6 +107,8 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
     case EventType::kLastPriceSet:
+    case EventType::kAccountMoved:
+    case EventType::kMoveApplied:
     case EventType::kTradingRulesChanged:
     case EventType::kFirmAssigned:
     case EventType::kPositionLimitSet:

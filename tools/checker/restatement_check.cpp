@@ -110,6 +110,8 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kTradingAction:
     case EventType::kInstrumentStatus:
     case EventType::kLastPriceSet:
+    case EventType::kAccountMoved:
+    case EventType::kMoveApplied:
     case EventType::kTradingRulesChanged:
     case EventType::kBalanceSet:
     case EventType::kExposureModeSet:

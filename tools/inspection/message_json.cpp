@@ -162,6 +162,10 @@ Json describe_fields(const UsageReport& report) {
           {"reserved", format_money(report.get_open_amount())}};
 }
 
+Json describe_fields(const MoveReport& report) {
+  return {{"type", "move_report"}, {"move_sequence", report.boundary.move_sequence}};
+}
+
 Json describe_fields(const FinalCounters& counters) {
   return {{"type", "final_counters"},
           {"account_id", counters.account_id},

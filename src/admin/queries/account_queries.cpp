@@ -3,6 +3,7 @@
 #include "admin/queries/account_export.h"
 #include "admin/queries/account_history.h"
 #include "admin/queries/account_usage.h"
+#include "admin/queries/firm_filter.h"
 #include "core/decimal.h"
 #include "stream/positions.h"
 
@@ -249,11 +250,15 @@ ApiResult<Json> list_account_events(Call& call) {
   const auto snapshot = call.fetch_ledger();
   KESTREL_RETURN_IF_ERROR(snapshot);
   const Sequence last_sequence = snapshot->ledger.last_sequence;
-  const auto history = fetch_account_history(call.get_reader(), call.get_cluster().get_genesis(),
-                                             snapshot->ledger, limit);
+  auto history = fetch_account_history(call.get_reader(), call.get_cluster().get_genesis(),
+                                       snapshot->ledger, limit);
   KESTREL_RETURN_IF_ERROR(history);
   Json rows = Json::array();
   const auto add_rows = [&](const ReferenceData& data) {
+    if (call.get_caller().has_firm()) {
+      remove_foreign_executions(data.get_firm_history(), call.get_caller().firm_id,
+                                history->events);
+    }
     for (const StreamEvent& event : history->events) {
       rows.push_back(describe_history_row(event, data));
     }

@@ -77,6 +77,7 @@ ApiResult<ArchiveManifest> make_archive_manifest(Call& call, std::uint32_t day_n
     for (const Firm& firm : data.get_risk_settings().get_firms()) {
       manifest.firm_names.push_back(firm.name);
     }
+    data.get_firm_history().append_genesis_events(manifest.move_events);
   }));
   for (const AccountLedger& ledger : copy->ledgers) {
     manifest.accounts.push_back({ledger.account_id, ledger.firm_id});
@@ -117,41 +118,66 @@ ApiResult<std::optional<std::string>> describe_missing_day_end(Call& call, std::
   return describe_late_breaks(call, coverage->sequence);
 }
 
-ApiResult<std::vector<AccountId>> select_archived_accounts(std::span<const AccountId> account_ids,
-                                                           const FirmName& firm_name,
+FirmHistory load_firm_history(const ArchiveManifest& manifest) {
+  FirmHistory history;
+  for (const GenesisEvent& event : manifest.move_events) {
+    history.apply_event({.type = static_cast<EventType>(event.type), .body = event.body});
+  }
+  return history;
+}
+
+// The current history attributes an account's archived events correctly only if both give it the
+// same firm before its first recorded move. A restore can void an unrecorded move, too.
+ApiResult<std::vector<AccountId>> select_archived_accounts(Call& call,
+                                                           std::span<const AccountId> account_ids,
                                                            std::uint8_t generation,
-                                                           const ArchiveManifest& manifest,
-                                                           const Genesis& genesis) {
-  std::vector<AccountId> selected_ids;
-  if (is_parent_generation(genesis, generation)) {
-    for (const GenesisAccount& account : genesis.accounts) {
-      if (std::ranges::binary_search(account_ids, account.id)) {
-        selected_ids.push_back(account.id);
-      }
-    }
-  } else if (!manifest.is_complete()) {
+                                                           const ArchiveManifest& manifest) {
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  const bool is_parent = is_parent_generation(genesis, generation);
+  if (!is_parent && !manifest.is_complete()) {
     return make_api_error(
         kNotRetained,
         "the archive of generation {} lacks its firms; the venue can export it by account",
         generation);
-  } else {
-    for (const ArchiveManifest::Account& account : manifest.accounts) {
-      if (!std::ranges::binary_search(account_ids, account.id)) {
-        continue;
+  }
+  std::map<AccountId, FirmName> first_firm_names;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    for (const AccountId id : account_ids) {
+      const auto firm_id = data.get_firm_history().find_firm(id, 0);
+      first_firm_names[id] = firm_id ? data.get_risk_settings().get_firm(*firm_id).name
+                                     : call.get_value<FirmName>("firm");
+    }
+  }));
+  std::set<AccountId> selected_ids;
+  if (is_parent) {
+    for (const GenesisAccount& account : genesis.accounts) {
+      if (first_firm_names.contains(account.id)) {
+        selected_ids.insert(account.id);
       }
-      const std::size_t firm_index = to_underlying(account.firm_id);
-      if (firm_index >= manifest.firm_names.size() ||
-          manifest.firm_names[firm_index] != firm_name) {
-        return make_api_error(
-            kNotRetained,
-            "account {} was not this firm's in generation {}; export the others by account",
-            account.id, generation);
-      }
-      selected_ids.push_back(account.id);
     }
   }
-  std::ranges::sort(selected_ids);
-  return selected_ids;
+  const FirmHistory archived_history = load_firm_history(manifest);
+  for (const ArchiveManifest::Account& account : manifest.accounts) {
+    const auto entry = first_firm_names.find(account.id);
+    if (entry == first_firm_names.end()) {
+      continue;
+    }
+    const std::size_t firm_index =
+        to_underlying(archived_history.find_firm(account.id, 0).value_or(account.firm_id));
+    const bool has_same_firm =
+        firm_index < manifest.firm_names.size() && manifest.firm_names[firm_index] == entry->second;
+    if (!has_same_firm && is_parent) {
+      selected_ids.erase(account.id);
+    } else if (!has_same_firm) {
+      return make_api_error(
+          kNotRetained,
+          "account {} was not this firm's in generation {}; export the others by account",
+          account.id, generation);
+    } else if (!is_parent) {
+      selected_ids.insert(account.id);
+    }
+  }
+  return std::vector(selected_ids.begin(), selected_ids.end());
 }
 
 }  // namespace kestrel::admin

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/api/call.h"
+#include "stream/firm_history.h"
 #include "wire/archive_manifest.h"
 
 namespace kestrel::admin {
@@ -19,11 +20,13 @@ namespace kestrel::admin {
 [[nodiscard]] ApiResult<std::optional<std::string>> describe_missing_day_end(
     Call& call, std::uint8_t generation, std::size_t engine_count, std::uint32_t day_number);
 
-/// Returns those of a firm's current accounts that were the same accounts in the earlier
-/// `generation`: a restore voids accounts, whose ids another firm can then get. Both lists ascend.
-/// Fails if that is unknown for one of them.
+[[nodiscard]] FirmHistory load_firm_history(const ArchiveManifest& manifest);
+
+/// Returns those of `account_ids`, which are from list_event_accounts for the argument "firm", that
+/// were the same accounts in the earlier `generation`: a restore voids accounts, whose ids another
+/// firm can then get. Both lists ascend. Fails if that is unknown for one of them.
 [[nodiscard]] ApiResult<std::vector<AccountId>> select_archived_accounts(
-    std::span<const AccountId> account_ids, const FirmName& firm_name, std::uint8_t generation,
-    const ArchiveManifest& manifest, const Genesis& genesis);
+    Call& call, std::span<const AccountId> account_ids, std::uint8_t generation,
+    const ArchiveManifest& manifest);
 
 }  // namespace kestrel::admin

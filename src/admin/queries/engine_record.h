@@ -27,7 +27,7 @@ class EngineRecord {
   [[nodiscard]] ApiResult<std::uint64_t> fetch_readable_index();
 
   /// The page is kMissing only if every replica has said so. It then has the shortest gap.
-  [[nodiscard]] ApiResult<EventPage> fetch_page(const char* path, const RecordQuery& query,
+  [[nodiscard]] ApiResult<EventPage> fetch_page(const char* path, RecordQuery query,
                                                 const std::vector<AccountId>& account_ids);
 
   /// A non-empty `body` makes it a POST.

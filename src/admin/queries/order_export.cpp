@@ -2,6 +2,7 @@
 
 #include "admin/queries/archive_description.h"
 #include "admin/queries/engine_record.h"
+#include "admin/queries/firm_filter.h"
 #include "admin/queries/order_formatter.h"
 #include "admin/queries/order_queries.h"
 
@@ -99,7 +100,8 @@ class OrderExport {
   /// Reports what the generation's record lacks at the start and the end of the day.
   ApiResult<> append_generation_gaps();
   ApiResult<> skip_gap(std::size_t engine_index, RecordPage& page);
-  void merge_pages(const std::vector<std::optional<EventPage>>& pages, const EventFilter& filter);
+  ApiResult<FirmFilter> fetch_filter(std::span<const std::span<const OrderEvent>> event_lists);
+  void merge_pages(const std::vector<std::optional<EventPage>>& pages, const FirmFilter& filter);
   /// Returns the page's warning, or an empty string. The last page of an export `has_ended`.
   [[nodiscard]] std::string describe_incompleteness(bool has_ended) const;
 
@@ -134,11 +136,11 @@ ApiResult<OrderPage> OrderExport::read_page() {
     const auto sequence = call_.begin_read();
     KESTREL_RETURN_IF_ERROR(sequence);
     cursor_.sequence = *sequence;
-    auto account_ids = select_accounts(call_, *sequence);
+    auto account_ids = select_accounts(call_, Membership::kCurrentOrFormer, *sequence);
     KESTREL_RETURN_IF_ERROR(account_ids);
-    if (const auto firm_name = call_.find_value<FirmName>("firm"); firm_name && manifest_) {
-      auto archived_ids = select_archived_accounts(account_ids->value(), *firm_name,
-                                                   cursor_.generation, *manifest_, genesis_);
+    if (call_.find_value<FirmName>("firm") && manifest_) {
+      auto archived_ids =
+          select_archived_accounts(call_, account_ids->value(), cursor_.generation, *manifest_);
       KESTREL_RETURN_IF_ERROR(archived_ids);
       *account_ids = std::move(*archived_ids);
     }
@@ -167,8 +169,7 @@ ApiResult<OrderPage> OrderExport::read_page() {
         event_lists.emplace_back(page->rows);
       }
     }
-    // An edited cursor's indexes can include entries from after `sequence`.
-    const auto filter = EventFilter::fetch(call_, event_lists);
+    const auto filter = fetch_filter(event_lists);
     KESTREL_RETURN_IF_ERROR(filter);
     merge_pages(*pages, *filter);
   }
@@ -357,8 +358,22 @@ ApiResult<> OrderExport::skip_gap(std::size_t engine_index, RecordPage& page) {
   return {};
 }
 
+// An edited cursor's indexes can include entries from after the selection of the accounts.
+ApiResult<FirmFilter> OrderExport::fetch_filter(
+    std::span<const std::span<const OrderEvent>> event_lists) {
+  if (!call_.find_value<FirmName>("firm") ||
+      std::ranges::all_of(event_lists, &std::span<const OrderEvent>::empty)) {
+    return FirmFilter{};
+  }
+  auto account_ids = call_.begin_read().and_then(
+      std::bind_front(select_accounts, std::ref(call_), Membership::kCurrentOrFormer));
+  KESTREL_RETURN_IF_ERROR(account_ids);
+  return FirmFilter::fetch(call_, std::move(**account_ids), event_lists,
+                           manifest_ ? &*manifest_ : nullptr);
+}
+
 void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages,
-                              const EventFilter& filter) {
+                              const FirmFilter& filter) {
   // No later page has an event before this.
   std::pair frontier{WallTime::max(), pages.size()};
   for (std::size_t index = 0; index < pages.size(); ++index) {
@@ -390,7 +405,7 @@ void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages
   constexpr std::size_t kUsualRowSize = 160;
   rows_.reserve(rows.size() * kUsualRowSize);
   for (const auto& [event, engine_index] : rows) {
-    if (filter.is_visible(*event)) {
+    if (filter.is_selected(*event)) {
       formatter_->append_event(engine_index, *event, rows_);
     }
   }

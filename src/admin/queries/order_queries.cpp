@@ -2,10 +2,9 @@
 
 #include <xxhash.h>
 
-#include <ranges>
-
 #include "admin/queries/archive_description.h"
 #include "admin/queries/engine_record.h"
+#include "admin/queries/firm_filter.h"
 #include "admin/queries/firm_members.h"
 #include "admin/queries/order_formatter.h"
 #include "io/http_client.h"
@@ -86,7 +85,7 @@ ApiResult<bool> advance_archiving(const ByteBuffer& manifest, Call& call, Json& 
 
 }  // namespace
 
-ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call,
+ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call, Membership membership,
                                                                  Sequence min_sequence) {
   KESTREL_RETURN_IF_ERROR(check_firm_argument(call));
   if (call.find_value<AccountId>("account_id")) {
@@ -97,47 +96,23 @@ ApiResult<std::optional<std::vector<AccountId>>> select_accounts(Call& call,
   if (*firm_id == kAllFirms) {
     return std::nullopt;
   }
+  if (membership == Membership::kCurrent) {
+    return call.get_cluster().get_firm_directory().list_accounts(call, *firm_id, min_sequence);
+  }
   // A drop copy follows all day, so it must not have this node read a busy stream.
   constexpr std::uint64_t kMaxFollowedEventCount = 8192;
-  return call.get_cluster().get_firm_directory().list_accounts(
-      call, *firm_id, min_sequence,
-      call.find_value<bool>("follow").value_or(false) ? kMaxFollowedEventCount
-                                                      : FirmDirectory::kMaxEventCount);
-}
-
-ApiResult<EventFilter> EventFilter::fetch(
-    Call& call, std::span<const std::span<const OrderEvent>> event_lists) {
-  EventFilter filter;
-  const auto events = event_lists | std::views::join;
-  if (!call.get_caller().has_firm() || events.empty()) {
-    return filter;
-  }
-  auto account_ids = call.begin_read().and_then(std::bind_front(select_accounts, std::ref(call)));
-  KESTREL_RETURN_IF_ERROR(account_ids);
-  filter.account_ids_ = std::move(*account_ids);
-  std::map<Username, AccountId> labeled_account_ids;
-  for (const OrderEvent& event : events) {
-    if (event.type == OrderEventType::kLabeled && filter.is_visible(event)) {
-      labeled_account_ids.emplace(event.label.username, event.account_id);
-    }
-  }
-  auto usernames = list_foreign_logins(call, labeled_account_ids);
-  KESTREL_RETURN_IF_ERROR(usernames);
-  filter.foreign_usernames_ = std::move(*usernames);
-  return filter;
-}
-
-bool EventFilter::is_visible(const OrderEvent& event) const {
-  return (!account_ids_ || std::ranges::binary_search(*account_ids_, event.account_id)) &&
-         !(event.type == OrderEventType::kLabeled &&
-           foreign_usernames_.contains(event.label.username));
+  return list_event_accounts(call, *firm_id, min_sequence,
+                             call.find_value<bool>("follow").value_or(false)
+                                 ? kMaxFollowedEventCount
+                                 : FirmDirectory::kMaxEventCount);
 }
 
 ApiResult<OrderPage> export_orders_with_account_hash(Call& call) {
   auto page = export_orders(call);
   const Caller& caller = call.get_caller();
   if (!page || !caller.has_firm() || call.find_value<AccountId>("account_id") ||
-      !call.find_value<bool>("follow").value_or(false)) {
+      !call.find_value<bool>("follow").value_or(false) ||
+      call.get_cluster().get_rule_version() >= RuleVersion::kRelease041) {
     return page;
   }
   // The directory is at least as new as the accounts that the page has selected.
@@ -150,8 +125,11 @@ ApiResult<OrderPage> export_orders_with_account_hash(Call& call) {
 }
 
 ApiResult<Json> list_open_orders(Call& call) {
-  const auto account_ids =
-      call.begin_read().and_then(std::bind_front(select_accounts, std::ref(call)));
+  const auto select_current_accounts = [&] {
+    return call.begin_read().and_then(
+        std::bind_front(select_accounts, std::ref(call), Membership::kCurrent));
+  };
+  const auto account_ids = select_current_accounts();
   KESTREL_RETURN_IF_ERROR(account_ids);
   if (!*account_ids) {
     return make_api_error(kInvalidArgument, "account_id or firm is required");
@@ -166,9 +144,13 @@ ApiResult<Json> list_open_orders(Call& call) {
     KESTREL_RETURN_IF_ERROR(part);
     orders.insert(orders.end(), part->begin(), part->end());
   }
-  const auto filter = EventFilter::fetch(call, std::array{std::span<const OrderEvent>{orders}});
-  KESTREL_RETURN_IF_ERROR(filter);
-  std::erase_if(orders, [&](const OrderEvent& order) { return !filter->is_visible(order); });
+  if (call.get_caller().has_firm() && !orders.empty()) {  // An account can have left since.
+    const auto remaining_ids = select_current_accounts();
+    KESTREL_RETURN_IF_ERROR(remaining_ids);
+    std::erase_if(orders, [&](const OrderEvent& order) {
+      return !std::ranges::binary_search(**remaining_ids, order.account_id);
+    });
+  }
   std::ranges::sort(orders, {}, [](const OrderEvent& order) {
     return std::pair{order.account_id, order.order_id};
   });
@@ -223,6 +205,15 @@ ApiResult<Json> list_rejects(Call& call) {
   }
   if (unavailable_gateways.size() == gateways.size()) {
     return make_api_error(kUnavailable, "no gateway answers");
+  }
+  if (const Caller& caller = call.get_caller(); caller.has_firm()) {
+    KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+      std::erase_if(rejects, [&](const auto& entry) {
+        return data.get_firm_history()
+                   .find_firm(call.get_account_id(), entry.first.move_count)
+                   .value_or(caller.firm_id) != caller.firm_id;
+      });
+    }));
   }
   std::ranges::sort(rejects, {}, [](const auto& entry) {
     return std::pair{entry.first.time, entry.first.order_id};

@@ -6,24 +6,13 @@
 
 namespace kestrel::admin {
 
+/// Which of a firm's accounts a query needs.
+enum class Membership : std::uint8_t { kCurrent, kCurrentOrFormer };
+
 /// Returns the ascending ids that the arguments `account_id` and `firm` select, or std::nullopt
 /// for all accounts. A firm's accounts reflect at least `min_sequence`.
 [[nodiscard]] ApiResult<std::optional<std::vector<AccountId>>> select_accounts(
-    Call& call, Sequence min_sequence);
-
-/// What a firm's operator may see of events that have been read. An account can have left the firm
-/// since select_accounts, or have been used by another firm's login.
-class EventFilter {
- public:
-  [[nodiscard]] static ApiResult<EventFilter> fetch(
-      Call& call, std::span<const std::span<const OrderEvent>> event_lists);
-
-  [[nodiscard]] bool is_visible(const OrderEvent& event) const;
-
- private:
-  std::optional<std::vector<AccountId>> account_ids_;
-  std::set<Username> foreign_usernames_;
-};
+    Call& call, Membership membership, Sequence min_sequence);
 
 // order_endpoints.cpp lists each handler's purpose and parameters.
 ApiResult<Json> list_open_orders(Call& call);
@@ -31,7 +20,8 @@ ApiResult<Json> list_rejects(Call& call);
 ApiResult<Json> show_record_coverage(Call& call);
 ApiResult<Json> archive_record(Call& call);
 ApiResult<OrderPage> export_orders(Call& call);
-/// Lets a drop copy notice that an account has left its firm.
+/// Before RuleVersion::kRelease041, an account that leaves a firm takes its events along. This lets
+/// a drop copy notice that.
 ApiResult<OrderPage> export_orders_with_account_hash(Call& call);
 
 }  // namespace kestrel::admin

@@ -1,6 +1,7 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "admin/queries/account_history.h"
+#include "admin/queries/firm_filter.h"
 #include "admin/queries/trade_formatter.h"
 #include "core/decimal.h"
 #include "stream/client/range_fetcher.h"
@@ -89,16 +90,15 @@ ApiResult<SequenceRange> select_range(Call& call) {
                        std::min({range->last, through, std::max(range->after, *sequence)})};
 }
 
-/// Visits the events of the accounts that the argument "firm" has at `newest_sequence`.
+/// Visits the events of the accounts that the argument "firm" has or has had at `newest_sequence`.
 ApiResult<> visit_firm_events(Call& call, SequenceRange range, Sequence newest_sequence,
                               const std::function<void(EventSpan)>& visit_events) {
   std::vector<StreamEvent> events;
   KESTREL_RETURN_IF_ERROR(call.get_reader().visit_range(
       range, [&](EventSpan part) { events.insert(events.end(), part.begin(), part.end()); }));
-  FirmDirectory& directory = call.get_cluster().get_firm_directory();
-  directory.add_events(range, events);
+  call.get_cluster().get_firm_directory().add_events(range, events);
   const auto account_ids = call.resolve_firm().and_then(
-      [&](FirmId firm_id) { return directory.list_accounts(call, firm_id, newest_sequence); });
+      [&](FirmId firm_id) { return list_event_accounts(call, firm_id, newest_sequence); });
   KESTREL_RETURN_IF_ERROR(account_ids);
   std::erase_if(events, [&](const StreamEvent& event) {
     return !std::ranges::binary_search(*account_ids, event.account_id);
@@ -143,14 +143,28 @@ ApiResult<TradePage> read_page(Call& call, SequenceRange range, Sequence newest_
   };
   KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
       call.get_reader(), newest_sequence, create_formatter));
-  const auto last_sequence = visit_page(call, range, newest_sequence, [&](EventSpan events) {
+  const auto firm_id = call.resolve_firm();
+  KESTREL_RETURN_IF_ERROR(firm_id);
+  const auto append_rows = [&](EventSpan events) {
     for (const StreamEvent& event : events) {
       if (is_execution(event)) {
         formatter->append_row(event, page.rows);
       }
     }
+  };
+  std::vector<StreamEvent> firm_events;
+  const auto last_sequence = visit_page(call, range, newest_sequence, [&](EventSpan events) {
+    if (*firm_id == kAllFirms) {
+      return append_rows(events);
+    }
+    firm_events.insert(firm_events.end(), events.begin(), events.end());
   });
   KESTREL_RETURN_IF_ERROR(last_sequence);
+  KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
+      call.get_reader(), newest_sequence, [&](const ReferenceData& data) {
+        remove_foreign_executions(data.get_firm_history(), *firm_id, firm_events);
+      }));
+  append_rows(firm_events);
   page.last_sequence = *last_sequence;
   return page;
 }

@@ -217,11 +217,14 @@ void Session::reject_request(const auto& request, RejectReason reason) {
 // A request for an account that the login lacks counts for its first account.
 [[gnu::noinline]] void Session::record_reject(const ClientReport& report) {
   if (!account_ids_.empty()) {
+    const AccountId account_id =
+        account_ids_[report.account_index < account_ids_.size() ? report.account_index : 0];
+    const auto moves = context_.reference_data.get_firm_history().get_moves(account_id);
     context_.rejects.add_reject(
-        account_ids_[report.account_index < account_ids_.size() ? report.account_index : 0],
+        account_id,
         {report.time, report.order_id, report.quantity, report.price,
          static_cast<RejectReason>(report.code), report.side, report.policy, report.symbol,
-         username, report.attributes.client_order_id});
+         username, report.attributes.client_order_id, static_cast<std::uint32_t>(moves.size())});
   }
 }
 
