@@ -1,18 +1,19 @@
-# A node that was not restarted after `add-engine` stops at the next `day start`
+# A node that was not restarted after `add-engine` stopped at the next `day start`
 
-Status: fixed for a node that answers within 500 ms. One that does not, or runs 0.4.0, still stops.
+Status: fixed for every node that accepts a connection from the admin node. One that does not still stops if it runs with the old config.
 
 Found by: the project's records.
 
-Symptom: The gateway or sequencer replica exits, and names the engine counts.
+Symptom: The gateway or sequencer replica exited, and named the engine counts.
 
-Cause: The open took the engine count from the admin node's config alone.
+Cause: The open took the engine count from the admin node's config alone. The first check took a paused node, or one of 0.4.0, for one that is down.
 
 Fix: Before an open that adds an engine, the admin node reads each node's metric `configured_engines`. It refuses with `restart_required`, and names
-the gateways and sequencer replicas that have fewer.
+the gateways and sequencer replicas that have fewer, that report no count, or that accept the connection but do not answer within 3 s.
 
-Test: `test_day_does_not_start_while_a_gateway_lacks_an_added_engine`. `test_day_does_not_start_while_a_paused_gateway_lacks_an_added_engine`
-is expected to fail: the admin node cannot tell a paused node from one that is down.
+The rest cannot be decided: a host that is cut off looks like one without power, whose nodes read the config when they start, and that must not block the day.
 
-Cost: Such an open waits up to 500 ms for a node that does not answer. That node, or one of 0.4.0, is not checked, and still stops if it lacks the
-engine: a node that is down must not block the day.
+Test: `test_day_does_not_start_while_a_gateway_lacks_an_added_engine` and `test_day_does_not_start_while_a_paused_node_lacks_an_added_engine`.
+`test_gateway_without_an_added_engine_stops_at_the_open` shows the rest.
+
+Cost: Such an open waits up to 3 s. A paused node, or one of 0.4.0, must be restarted or stopped before it.

@@ -320,7 +320,13 @@ Result<std::string> PersistentClient::send_request(const HttpRequest& request) {
 }
 
 Result<std::string> fetch_status_text(const std::string& url, Duration timeout) {
-  return extract_body(send_request(url, {.target = "/status"}, "", timeout).response);
+  return probe_status(url, timeout).text;
+}
+
+StatusProbe probe_status(const std::string& url, Duration timeout) {
+  AttemptResult result = send_request(url, {.target = "/status"}, "", timeout);
+  const bool is_unanswered = !result.response && result.may_have_arrived;
+  return {extract_body(std::move(result.response)), is_unanswered};
 }
 
 Result<> normalize_server_urls(std::span<std::string> urls) {

@@ -69,6 +69,14 @@ class PersistentClient {
 /// Returns the body of GET /status. Sends no token, because another program may have the port.
 [[nodiscard]] Result<std::string> fetch_status_text(const std::string& url, Duration timeout);
 
+struct StatusProbe {
+  Result<std::string> text;
+  bool is_unanswered =
+      false;  // A process has the port, but did not respond, as while it is paused.
+};
+/// As fetch_status_text.
+[[nodiscard]] StatusProbe probe_status(const std::string& url, Duration timeout);
+
 /// Removes a final slash from each of a user's `urls`. Fails unless each is http[s]://HOST[:PORT],
 /// which the functions above require.
 [[nodiscard]] Result<> normalize_server_urls(std::span<std::string> urls);

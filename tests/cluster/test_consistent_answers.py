@@ -263,15 +263,17 @@ def test_new_generation_refuses_a_config_without_an_engine_of_the_market(cluster
     cluster.start_nodes()
 
 
-@pytest.mark.xfail(reason="add-engine-stops-nodes", raises=AssertionError, strict=True)
-def test_day_does_not_start_while_a_paused_gateway_lacks_an_added_engine(cluster, desk):
-    add_engine(cluster, skipped_node_name="gateway-1")
+@pytest.mark.parametrize("name", ["gateway-1", "sequencer-2"])
+def test_day_does_not_start_while_a_paused_node_lacks_an_added_engine(cluster, desk, name):
+    add_engine(cluster, skipped_node_name=name)
     desk.end_day()
-    cluster.gateways[1].pause()
-    with desk.start_command("day start --day-number 2") as command:
-        command.communicate()
-    cluster.gateways[1].kill()
-    assert command.returncode != 0
+    cluster.nodes[name].pause()
+    try:
+        text = desk.expect_refusal("restart_required", "day start --day-number 2")
+    finally:
+        cluster.nodes[name].kill()
+    assert f"restart {name} (it runs, but does not answer)" in text
+    desk.start_day()
 
 
 def test_day_does_not_start_while_a_gateway_lacks_an_added_engine(cluster, desk):

@@ -1,5 +1,7 @@
 """Tests moving instruments between engines, and adding an engine to a running cluster."""
 
+import socket
+
 from kestrel_client.messages import Executed
 from support.cluster import Cluster
 from support.risk_desk import RiskDesk
@@ -99,8 +101,12 @@ def test_gateway_without_an_added_engine_stops_at_the_open(start_exchange):
     cluster.run_command("restart", *(name for name in cluster.nodes if name != "gateway-1"))
     desk = RiskDesk(cluster)
     desk.end_day()
-    cluster.gateways[1].pause()  # `day start` is refused if the gateway reports its engine count.
-    desk.run_command(desk.format_day_command("start"))
-    cluster.gateways[1].resume()
+    # `day start` is refused if the admin node can connect to the gateway.
+    port = cluster.gateways[1].http_address.split(":")[1]
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        cluster.config_path.write_text(cluster.config_path.read_text().replace(
+            f"http_port = {port}\n", f"http_port = {closed_port.getsockname()[1]}\n"))
+        desk.run_command(desk.format_day_command("start"))
     wait_until(lambda: "the market has 3 engines" in cluster.gateways[1].log_path.read_text())
     open_session(cluster).enter_order(1)

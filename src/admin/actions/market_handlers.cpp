@@ -109,10 +109,11 @@ ApiError explain_phase_refusal(Call& call, const ApiError& error, MarketPhase ph
   return cause.empty() ? error : ApiError{error.kind, cause};
 }
 
-/// A gateway or a sequencer replica stops at an open that adds an engine which it lacks. One that
-/// is down reads the config when it starts.
+/// A gateway or a sequencer replica stops at an open that adds an engine which it lacks, so each
+/// that runs must show its count. One that accepts no connection reads the config when it starts.
 ApiResult<> check_added_engines(Call& call, std::uint32_t day_number) {
   constexpr ErrorKind kRestartRequired{409, "restart_required"};
+  constexpr Duration kStatusTimeout = 3s;
   const std::size_t engine_count = get_engine_count(call);
   if (engine_count <= call.get_cluster().get_genesis().engine_count) {
     return {};
@@ -124,11 +125,18 @@ ApiResult<> check_added_engines(Call& call, std::uint32_t day_number) {
     return {};
   }
   std::vector<std::string> names;
-  for (const Json& node : fetch_node_rows(call, /*has_metrics=*/true)) {
-    if ((node["role"] == get_role_name(Role::kGateway) ||
-         node["role"] == get_role_name(Role::kSequencer)) &&
-        node.value("/metrics/configured_engines"_json_pointer, engine_count) < engine_count) {
-      names.push_back(node["name"]);
+  for (const auto& [node, is_unanswered] :
+       fetch_node_rows(call, /*has_metrics=*/true, kStatusTimeout)) {
+    const std::string name = node["name"];
+    const std::size_t count = node.value("/metrics/configured_engines"_json_pointer, 0U);
+    if (node["role"] != get_role_name(Role::kGateway) &&
+        node["role"] != get_role_name(Role::kSequencer)) {
+      continue;
+    }
+    if (is_unanswered) {
+      names.push_back(name + " (it runs, but does not answer)");
+    } else if (node.contains("metrics") && count < engine_count) {
+      names.push_back(count == 0 ? name + " (its release reports no engine count)" : name);
     }
   }
   if (!names.empty()) {

@@ -14,9 +14,10 @@ constexpr std::uint32_t kDefaultRecordCount = 100;
 constexpr std::uint32_t kMaxRecordCount = 100'000;
 constexpr Duration kStatusTimeout = 500ms;
 
-Json fetch_node_row(const Deployment& deployment, const NodeConfig& node, bool has_metrics) {
-  const auto body = fetch_status_text(format_node_url(deployment, node), kStatusTimeout);
-  const Json status = Json::parse(body.value_or(""), nullptr, false);
+NodeRow fetch_node_row(const Deployment& deployment, const NodeConfig& node, bool has_metrics,
+                       Duration timeout) {
+  const StatusProbe probe = probe_status(format_node_url(deployment, node), timeout);
+  const Json status = Json::parse(probe.text.value_or(""), nullptr, false);
   Json row{{"name", format_node_name(node.id)},
            {"role", get_role_name(node.id.role)},
            {"url", format_node_url(deployment, node)},
@@ -29,7 +30,7 @@ Json fetch_node_row(const Deployment& deployment, const NodeConfig& node, bool h
       }
     }
   }
-  return row;
+  return {std::move(row), probe.is_unanswered};
 }
 
 }  // namespace
@@ -80,24 +81,30 @@ ApiResult<Json> list_audit_records(Call& call) {
   return result;
 }
 
-Json fetch_node_rows(const Call& call, bool has_metrics) {
+std::vector<NodeRow> fetch_node_rows(const Call& call, bool has_metrics, Duration timeout) {
   const auto deployment = call.get_cluster().load_current_deployment();
   // In parallel, so that any number of unresponsive nodes costs one timeout.
-  std::vector<std::future<Json>> rows;
+  std::vector<std::future<NodeRow>> rows;
   rows.reserve(deployment->nodes.size());
   for (const NodeConfig& node : deployment->nodes) {
     rows.push_back(std::async(std::launch::async, fetch_node_row, std::cref(*deployment),
-                              std::cref(node), has_metrics));
+                              std::cref(node), has_metrics, timeout));
   }
-  Json nodes = Json::array();
-  for (std::future<Json>& row : rows) {
+  std::vector<NodeRow> nodes;
+  nodes.reserve(rows.size());
+  for (std::future<NodeRow>& row : rows) {
     nodes.push_back(row.get());
   }
   return nodes;
 }
 
 ApiResult<Json> list_nodes(Call& call) {
-  return Json{{"nodes", fetch_node_rows(call, call.find_value<bool>("metrics").value_or(false))}};
+  const bool has_metrics = call.find_value<bool>("metrics").value_or(false);
+  Json nodes = Json::array();
+  for (NodeRow& node : fetch_node_rows(call, has_metrics, kStatusTimeout)) {
+    nodes.push_back(std::move(node.row));
+  }
+  return Json{{"nodes", std::move(nodes)}};
 }
 
 }  // namespace kestrel::admin
