@@ -7,7 +7,6 @@
 #include "accounts/ledger_checkpoint.h"
 #include "core/version_state.h"
 #include "stream/account_shards.h"
-#include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
@@ -102,8 +101,8 @@ MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
 
 void AccountService::on_stop() { save_checkpoint(); }
 
-/// An unusable checkpoint only costs time, unless the journal is trimmed and no peer has the
-/// ledgers.
+/// An unusable checkpoint only costs time, unless the journal is trimmed and no other node has
+/// the ledgers.
 void AccountService::load_checkpoint() {
   auto checkpoint = checkpoints_.load_newest();
   should_repeat_load_ = !checkpoint || !*checkpoint || checkpoints_.get_read_error();
@@ -191,7 +190,7 @@ void AccountService::run_transfer(MonotonicTime now) {
     transfer_.emplace(context_, table_.get_filter().remainder, get_applied_sequence() + 1);
   }
   if (receiver_.get_fetcher().is_gap_unfillable()) {
-    transfer_->add_other_shards();
+    transfer_->add_stored_sources();
   }
   transfer_->on_poll(now);
 }
@@ -227,7 +226,9 @@ bool AccountService::send_snapshots(NodeId destination, Bytes payload) {
   for (const AccountId account_id : request_account_ids_) {
     reply_ledgers_.push_back(table_.get_ledger(account_id));
   }
-  send_ledgers(destination,
+  snapshot_count_.add(reply_ledgers_.size());
+  // Events are applied on this thread too, so the ledgers and their sequence are one atomic cut.
+  send_ledgers(context_, destination,
                {.request_time = request->request_time,
                 .sequence = get_applied_sequence(),
                 .account_count = static_cast<std::uint32_t>(table_.get_ledgers().size()),
@@ -244,12 +245,9 @@ bool AccountService::send_page(NodeId destination, Bytes payload, MonotonicTime 
     return false;
   }
   const LedgerCopy* const copy = other_shard ? &load_other_shard(*other_shard, now) : nullptr;
-  std::span<const AccountLedger> ledgers = copy != nullptr ? copy->ledgers : table_.get_ledgers();
-  const SnapshotReply header{request->request_time,
-                             copy != nullptr ? copy->first_sequence : get_applied_sequence(),
-                             request->first_index, static_cast<std::uint32_t>(ledgers.size())};
-  ledgers = ledgers.subspan(std::min<std::size_t>(request->first_index, ledgers.size()));
-  send_ledgers(destination, header, consume_prefix(ledgers, request->ledger_count));
+  const Sequence sequence = copy != nullptr ? copy->first_sequence : get_applied_sequence();
+  snapshot_count_.add(send_ledger_page(context_, destination, *request, sequence,
+                                       copy != nullptr ? copy->ledgers : table_.get_ledgers()));
   return true;
 }
 
@@ -265,21 +263,6 @@ const LedgerCopy& AccountService::load_other_shard(std::uint32_t shard, Monotoni
     entry->second = decode_ledgers(*checkpoint, accounts).copy;
   }
   return entry->second;
-}
-
-/// Events are applied on this thread too, so the ledgers and their sequence are one atomic cut.
-void AccountService::send_ledgers(NodeId destination, SnapshotReply header,
-                                  std::span<const AccountLedger> ledgers) {
-  snapshot_count_.add(ledgers.size());
-  do {
-    const auto part =
-        consume_prefix(ledgers, get_array_capacity<SnapshotReply, AccountLedger>(context_.config));
-    context_.transport.send(destination, MessageKind::kSnapshotReply, to_bytes(header),
-                            std::as_bytes(part));
-    if (header.first_index != kNoLedgerIndex) {
-      header.first_index += part.size();
-    }
-  } while (!ledgers.empty());
 }
 
 }  // namespace kestrel

@@ -47,8 +47,6 @@ class AccountService final : public Node {
   // These return false if the request is malformed.
   bool send_snapshots(NodeId destination, Bytes payload);
   bool send_page(NodeId destination, Bytes payload, MonotonicTime now);
-  void send_ledgers(NodeId destination, SnapshotReply header,
-                    std::span<const AccountLedger> ledgers);
 
   NodeContext context_;
   Disk& disk_;

@@ -67,12 +67,10 @@ def test_split_from_two_services_to_eight_keeps_every_ledger(trimmed_cluster):
     check_accounts_trade(trimmed_cluster)
 
 
-@pytest.mark.xfail(reason="lost_account_service_disks_block_trading: no other node has the ledgers",
-                   strict=True, raises=AssertionError)
 def test_services_that_both_lose_their_disks_recover_from_a_trimmed_journal(trimmed_cluster):
     for node in trimmed_cluster.get_nodes("account-service"):
         shutil.rmtree(node.data_directory)
-    trimmed_cluster.start_nodes(timeout=10)
+    trimmed_cluster.start_nodes()
     check_accounts_trade(trimmed_cluster)
 
 

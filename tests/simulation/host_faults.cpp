@@ -280,11 +280,8 @@ class HostFaults {
 
   /// Records `data_loss` and returns true, unless the failure model forbids it now.
   bool admit_data_loss(Host& host, DataLoss data_loss) {
-    const Role role = host.get_node_id().role;
-    // The whole trade journal can rebuild both account services, and a trimmed one cannot.
-    const bool relies_on_peers =
-        is_replicated(role) ||
-        (role == Role::kAccountService && scenario_.config.stream.journal_retention_bytes > 0);
+    // The sequencer's files can rebuild both account services.
+    const bool relies_on_peers = is_replicated(host.get_node_id().role);
     const DataLoss harmless_loss = is_fsync() ? DataLoss::kUnsyncedWrites : DataLoss::kNone;
     const auto has_lost_data = [&](const Host* peer) {
       return peer != &host && get_state(*peer).data_loss > harmless_loss;

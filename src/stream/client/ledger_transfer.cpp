@@ -10,8 +10,33 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kWindowSize = 32;
+constexpr std::uint32_t kMaxReservedLedgerCount = 1 << 20;
 
 }  // namespace
+
+void send_ledgers(const NodeContext& context, NodeId destination, SnapshotReply header,
+                  std::span<const AccountLedger> ledgers) {
+  do {
+    const auto part =
+        consume_prefix(ledgers, get_array_capacity<SnapshotReply, AccountLedger>(context.config));
+    context.transport.send(destination, MessageKind::kSnapshotReply, to_bytes(header),
+                           std::as_bytes(part));
+    if (header.first_index != kNoLedgerIndex) {
+      header.first_index += part.size();
+    }
+  } while (!ledgers.empty());
+}
+
+std::size_t send_ledger_page(const NodeContext& context, NodeId destination,
+                             const LedgerPageRequest& request, Sequence sequence,
+                             std::span<const AccountLedger> ledgers) {
+  const SnapshotReply header{request.request_time, sequence, request.first_index,
+                             static_cast<std::uint32_t>(ledgers.size())};
+  ledgers = ledgers.subspan(std::min<std::size_t>(request.first_index, ledgers.size()));
+  const auto page = consume_prefix(ledgers, request.ledger_count);
+  send_ledgers(context, destination, header, page);
+  return page.size();
+}
 
 LedgerTransfer::LedgerTransfer(const NodeContext& context, std::uint32_t shard,
                                Sequence min_sequence)
@@ -30,7 +55,12 @@ LedgerTransfer::LedgerTransfer(const NodeContext& context, std::uint32_t shard,
   requests_.add_request(0);
 }
 
-void LedgerTransfer::add_other_shards() {
+void LedgerTransfer::add_stored_sources() {
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (const NodeId source = make_sequencer_node(index); !is_source(source)) {
+      sources_.push_back(source);
+    }
+  }
   for (std::uint32_t shard = 0; shard < shards_.get_count(); ++shard) {
     for (std::size_t index = 0; shard != shard_ && index < shards_.count_copies(shard); ++index) {
       if (const NodeId source = shards_.get_service(shard, index); !is_source(source)) {
@@ -61,6 +91,9 @@ std::optional<LedgerCopy> LedgerTransfer::on_reply(const Datagram& datagram, Mon
   ledgers.resize(std::max(ledgers.size(), header->first_index + ledger_count));
   std::copy_n(page.begin(), ledger_count, ledgers.begin() + header->first_index);
   copy_->last_sequence = std::max(copy_->last_sequence, header->sequence);
+  for (const AccountLedger& ledger : page) {  // Those of a LedgerBackup can be ahead of its header.
+    copy_->last_sequence = std::max(copy_->last_sequence, ledger.last_sequence);
+  }
   requests_.remove_request(header->first_index);
   request_next_page();
   return requests_.is_empty() ? std::exchange(copy_, std::nullopt) : std::nullopt;
@@ -74,7 +107,8 @@ void LedgerTransfer::on_poll(MonotonicTime now) {
     std::ranges::rotate(sources_, sources_.begin() + 1);
     source_deadline_ = now + timer_.get_timeout();
   }
-  const bool is_own_shard = shards_.get_service_shard(sources_.front()) == shard_;
+  const bool is_own_shard = sources_.front().role == Role::kAccountService &&
+                            shards_.get_service_shard(sources_.front()) == shard_;
   requests_.send_due_requests(now, timer_.get_timeout(), [&](std::uint32_t first_index) {
     transport_.send(sources_.front(), MessageKind::kLedgerTransfer,
                     to_bytes(LedgerPageRequest{now, first_index, page_size_}),
@@ -85,6 +119,8 @@ void LedgerTransfer::on_poll(MonotonicTime now) {
 void LedgerTransfer::start_copy(const SnapshotReply& header) {
   copy_ = LedgerCopy{header.sequence, header.sequence};
   account_count_ = header.account_count;
+  // A reallocation would stall the event loop.
+  copy_->ledgers.reserve(std::min(account_count_, kMaxReservedLedgerCount));
   next_index_ = page_size_;
   for (std::size_t count = 1; count < kWindowSize; ++count) {
     request_next_page();

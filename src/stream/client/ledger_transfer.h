@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/node_context.h"
@@ -22,6 +23,14 @@ struct LedgerCopy {
   std::vector<AccountLedger> ledgers;
 };
 
+/// Sends `ledgers` in as many kSnapshotReply datagrams as they need, and at least one.
+void send_ledgers(const NodeContext& context, NodeId destination, SnapshotReply header,
+                  std::span<const AccountLedger> ledgers);
+/// Answers `request` from a shard's `ledgers`. Returns the number of ledgers sent.
+std::size_t send_ledger_page(const NodeContext& context, NodeId destination,
+                             const LedgerPageRequest& request, Sequence sequence,
+                             std::span<const AccountLedger> ledgers);
+
 /// Pages once through the ledgers of one shard, whose account services keep applying events
 /// meanwhile.
 class LedgerTransfer {
@@ -30,9 +39,10 @@ class LedgerTransfer {
   /// `min_sequence` counts as silent.
   LedgerTransfer(const NodeContext& context, std::uint32_t shard, Sequence min_sequence);
 
-  /// Also asks the other shards' services, which answer from a checkpoint that precedes a split.
-  /// The request then ends with the shard's number, which makes release 0.4.0 ignore it.
-  void add_other_shards();
+  /// Also asks the other shards' services, which answer from a checkpoint that precedes a split,
+  /// and the sequencer's replicas, which answer from their LedgerBackup. The request then ends with
+  /// the shard's number, which makes release 0.4.0 ignore it.
+  void add_stored_sources();
 
   [[nodiscard]] bool is_source(NodeId node_id) const {
     return std::ranges::find(sources_, node_id) != sources_.end();

@@ -19,6 +19,7 @@ StreamServer::StreamServer(const NodeContext& context, Disk& disk)
       publisher_{context, store_, subscribers_},
       replay_server_{context, store_, reads_, repairer_, state_},
       barrier_server_{context},
+      ledger_backup_{context, disk},
       malformed_count_{add_malformed_counter(context.metrics)} {}
 
 void StreamServer::append_events(EventSpan events) {
@@ -67,6 +68,12 @@ void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
     case MessageKind::kBarrierReply:
       malformed_count_.add(barrier_server_.on_reply(datagram) ? 0 : 1);
       break;
+    case MessageKind::kLedgerTransfer:
+      malformed_count_.add(ledger_backup_.on_request(datagram, now) ? 0 : 1);
+      break;
+    case MessageKind::kSnapshotReply:
+      ledger_backup_.on_reply(datagram, now);
+      break;
     default:
       if (datagram.kind == kJournalCopyRequestKind) {
         const bool is_leader = role_ == StreamRole::kLeader;
@@ -89,10 +96,22 @@ void StreamServer::on_poll(MonotonicTime now, StreamRole role, const LogProgress
   publisher_.on_poll(now, role == StreamRole::kLeader, progress.leader.view);
   barrier_server_.on_poll(role == StreamRole::kLeader, progress, state_);
   replay_server_.on_poll(now);
+  if (now >= ledger_backup_.get_poll_time()) {
+    update_trim_limit(now);
+  }
   store_.on_poll(now);
   quorum_.on_poll(now);
   repairer_.on_poll(now, role != StreamRole::kNone);
   reads_.on_poll(now);
+}
+
+void StreamServer::update_trim_limit(MonotonicTime now) {
+  const Sequence trimmed_sequence = store_.get_catalog().get_trimmed_sequence();
+  const Sequence due_sequence = store_.exceeds_retention_limit() ? released_sequence_ : Sequence{};
+  ledger_backup_.on_poll(now, {.required_sequence = std::max(trimmed_sequence, due_sequence),
+                               .synced_sequence = store_.get_synced_range().last,
+                               .is_serving = role_ != StreamRole::kNone});
+  store_.set_trim_limit(std::min(released_sequence_, ledger_backup_.get_trim_limit()));
 }
 
 MonotonicTime StreamServer::get_next_deadline(MonotonicTime now) const {
@@ -101,6 +120,7 @@ MonotonicTime StreamServer::get_next_deadline(MonotonicTime now) const {
   }
   const bool has_requests = !replay_server_.is_idle() || !reads_.is_idle();
   return std::min({has_requests ? now + 100us : MonotonicTime::max(),
+                   ledger_backup_.is_idle() ? MonotonicTime::max() : ledger_backup_.get_poll_time(),
                    publisher_.get_next_deadline(), store_.get_next_deadline(now),
                    repairer_.get_next_deadline(now)});
 }
@@ -135,7 +155,8 @@ void StreamServer::on_status_request(const Datagram& datagram, MonotonicTime now
     const Sequence day_start =
         std::max(state_.get_trading_day().start_sequence.value_or(Sequence{}),
                  store_.get_catalog().get_last_day_start());
-    store_.set_trim_limit(std::min(subscribers_.get_released_sequence(), day_start));
+    released_sequence_ = std::min(subscribers_.get_released_sequence(), day_start);
+    ledger_backup_.on_service_position(source, state_.check_position(request->position));
   }
   // After a pause of this process, its role may have ended.
   const StreamRole role = now - poll_time_ <= max_poll_interval_ ? role_ : StreamRole::kNone;

@@ -6,6 +6,7 @@
 #include "core/node_context.h"
 #include "stream/server/barrier_server.h"
 #include "stream/server/journal_quorum.h"
+#include "stream/server/ledger_backup.h"
 #include "stream/server/replay_server.h"
 #include "stream/server/stream_publisher.h"
 #include "stream/server/stream_state.h"
@@ -76,6 +77,7 @@ class StreamServer {
 
  private:
   void record_day_starts(EventSpan events);
+  void update_trim_limit(MonotonicTime now);
   void on_status_request(const Datagram& datagram, MonotonicTime now);
 
   Transport& transport_;
@@ -90,6 +92,8 @@ class StreamServer {
   StreamPublisher publisher_;
   ReplayServer replay_server_;
   BarrierServer barrier_server_;
+  LedgerBackup ledger_backup_;
+  Sequence released_sequence_{};  // The services and the current day need no event through this.
   StreamRole role_ = StreamRole::kNone;
   bool is_trading_blocked_ = false;
   MonotonicTime poll_time_;

@@ -60,6 +60,9 @@ class TradeStore {
   [[nodiscard]] std::uint64_t scale_count(std::uint64_t count) const {
     return load_.scale_count(count);
   }
+  [[nodiscard]] bool exceeds_retention_limit() const {
+    return retention_bytes_ > 0 && catalog_.get_closed_size() > retention_bytes_;
+  }
   [[nodiscard]] Sequence get_checkpoint_sequence() const { return checkpoint_sequence_; }
   [[nodiscard]] Sequence get_written_sequence() const { return builder_.get_written_sequence(); }
   /// Returns the newest run of files and events that is complete and durable.

@@ -33,6 +33,25 @@ class AccountServiceTest : public StreamFixture {
     expect_exact_ledgers();
     EXPECT_EQ(get_metric(kServiceNode, "ledger_transfers_total"), expected_transfer_count);
   }
+  void erase_services() {
+    for (const std::uint16_t index : {0, 1}) {
+      services_[index].reset();
+      endpoints_[make_account_service_node(index)].disk.erase_files();
+      start_service(index);
+    }
+  }
+  Sequence get_trimmed_sequence(std::uint8_t index) {
+    return JournalCatalog::load_progress(get_server_disk(index)).trimmed_sequence;
+  }
+  void restart_server(std::uint8_t index) {
+    const ByteBuffer checkpoint = serialize_state(*servers_[index]);
+    Bytes remaining = checkpoint;
+    start_server(index);
+    servers_[index]->load_state(remaining);
+  }
+  MemoryDisk& get_server_disk(std::uint8_t index) {
+    return endpoints_[make_sequencer_node(index)].disk;
+  }
   MemoryDisk& get_disk() { return endpoints_[kServiceNode].disk; }
 
   std::uint32_t day_number_ = 1;
@@ -52,6 +71,7 @@ TEST_F(AccountServiceTest, FallsBackFromCorruptCheckpointWithoutItsPeer) {
 TEST_F(AccountServiceTest, ReadsItsCheckpointAgainAfterAnErrorWithoutItsPeer) {
   services_[1].reset();
   commit_random_trades(5000);  // The replicas' memory then lacks the first events.
+  should_drop_ = [](const Packet& packet) { return packet.kind == MessageKind::kLedgerTransfer; };
   get_disk().set_read_failure(true);
   start_service(0);
   run_for(2s);
@@ -68,13 +88,72 @@ TEST_F(AccountServiceTest, CopiesFromPeerWhenJournalNoLongerReachesOldDisk) {
   restart_service(1);
 }
 
+TEST_F(AccountServiceTest, ServicesThatBothLoseTheirDisksCopyASequencersBackup) {
+  backup_role_ = StreamRole::kCurrentBackup;
+  loss_rate_ = 0.05;
+  for (std::uint32_t round = 0; round < 3; ++round) {
+    for (int count = 0; count < 2000; ++count) {  // The backup's pages have different sequences.
+      commit_random_trades(3);
+      if (count % 500 == 0) {
+        commit_market_open(++day_number_);
+        commit_event(make_event(EventType::kAccountCreated, AccountId{kAccountCount + day_number_},
+                                Transfer{}));
+      }
+      run_for(500us);
+    }
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      ASSERT_GT(get_trimmed_sequence(index), Sequence{});
+      servers_[index]->on_stop();
+      restart_server(index);  // Its memory then has no trimmed event.
+    }
+    erase_services();
+    ASSERT_TRUE(run_until_current(5s));
+    expect_exact_ledgers();
+  }
+}
+
+TEST_F(AccountServiceTest, JournalIsNotTrimmedBeyondTheLedgerBackup) {
+  should_drop_ = [](const Packet& packet) { return packet.kind == MessageKind::kLedgerTransfer; };
+  commit_batches();
+  commit_batches();
+  const Sequence sequence{get_metric(make_sequencer_node(0), "ledger_backup_sequence")};
+  EXPECT_LE(get_trimmed_sequence(0), sequence);
+  should_drop_ = nullptr;
+  commit_batches();
+  EXPECT_GT(get_trimmed_sequence(0), sequence);
+}
+
+TEST_F(AccountServiceTest, TrimmedJournalWithoutAnIntactLedgerBackupGetsOne) {
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    servers_[index]->on_stop();
+    if (index == 0) {
+      get_server_disk(index).corrupt_file("ledgers.backup", 100);
+    } else {
+      ASSERT_TRUE(get_server_disk(index).unlink_file("ledgers.backup"));
+    }
+    restart_server(index);
+  }
+  run_for(2s);
+  erase_services();
+  ASSERT_TRUE(run_until_current(5s));
+  expect_exact_ledgers();
+}
+
+TEST_F(AccountServiceTest, LedgerBackupThatCannotBeWrittenDoesNotFillTheDisk) {
+  get_server_disk(0).set_sync_failure_for("ledgers.backup");
+  const Sequence sequence{get_metric(make_sequencer_node(0), "ledger_backup_sequence")};
+  commit_batches();
+  EXPECT_GT(get_trimmed_sequence(0), sequence);
+  get_server_disk(0).set_sync_failure(false);
+  run_for(6s);
+  EXPECT_GE(Sequence{get_metric(make_sequencer_node(0), "ledger_backup_sequence")},
+            get_trimmed_sequence(0));
+}
+
 TEST_F(AccountServiceTest, EmptyDiskLeavesAPeerThatRetentionHasPassed) {
   config_.account_service_count = 3;
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    const ByteBuffer checkpoint = serialize_state(*servers_[index]);
-    Bytes remaining = checkpoint;
-    start_server(index);
-    servers_[index]->load_state(remaining);
+    restart_server(index);
   }
   const NodeId stale_service = make_account_service_node(2);  // The first that service 0 asks.
   start_service(2);
@@ -97,15 +176,9 @@ TEST_F(AccountServiceTest, AddedServicesSplitTheAccountsAlthoughTheJournalIsTrim
   config_.account_service_count = 4;
   config_.stream.fanout = StreamFanout::kPartitioned;
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    const ByteBuffer checkpoint = serialize_state(*servers_[index]);
-    Bytes remaining = checkpoint;
-    start_server(index);
-    servers_[index]->load_state(remaining);
+    restart_server(index);
   }
-  const auto get_trimmed_sequence = [&] {
-    return JournalCatalog::load_progress(endpoints_[make_sequencer_node(1)].disk).trimmed_sequence;
-  };
-  const Sequence trimmed_sequence = get_trimmed_sequence();
+  const Sequence trimmed_sequence = get_trimmed_sequence(1);
   ASSERT_GT(trimmed_sequence, Sequence{});
   for (const std::uint16_t index : {0, 1}) {
     start_service(index);
@@ -113,13 +186,13 @@ TEST_F(AccountServiceTest, AddedServicesSplitTheAccountsAlthoughTheJournalIsTrim
   }
   start_service(2);
   commit_batches();
-  EXPECT_EQ(get_trimmed_sequence(), trimmed_sequence) << "shard 1 has only one copy";
+  EXPECT_EQ(get_trimmed_sequence(1), trimmed_sequence) << "shard 1 has only one copy";
 
   start_service(3);
   loss_rate_ = 0.02;
   commit_event(make_event(EventType::kAccountCreated, AccountId{kAccountCount + 1}, Transfer{}));
   commit_batches();
-  EXPECT_GT(get_trimmed_sequence(), trimmed_sequence);
+  EXPECT_GT(get_trimmed_sequence(1), trimmed_sequence);
   for (std::size_t index = 0; index < services_.size(); ++index) {
     ASSERT_TRUE(run_until([&] {
       return services_[index]->is_ready() &&
