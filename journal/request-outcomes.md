@@ -19,6 +19,9 @@ changed an account that had left it. Three hashes identified a request, and two 
 | A runbook step that asks for the firm's token | Rejected: the venue has none, and a mistake moves money twice |
 | The namespace of the account's firm, not the caller's | Rejected: a retry after `account set-firm` would apply again |
 | Also look up the venue's id for a firm's request | Rejected at first: equal deposits that both parties name alike merge, and the venue cannot repeat two firms' equal ids. A tester then showed that a restore or promotion has no audit row, so transfers do this too after generation 0 |
+| The admin node searches every firm's key, and then sends | Built and replaced: the other party's transfer could apply between the two steps |
+| A transfer also stores a key without a firm | Rejected: neither 0.4.0's outcomes nor a recovery from the trade journal would have it |
+| The transfer carries its id's text, and the sequencer derives the other keys | Chosen for transfers. It needs no new state |
 | Aliases in the genesis | Rejected: `new-generation` may not get every admin node's directory |
 | The admin node matches a venue request with the void audit rows, by id and hash | Chosen. `audit list`, from which the venue works, has the same rows |
 

@@ -1,6 +1,6 @@
 # clock_query_stops_trading_during_import: during a large import, any operator's `action time` stops all trading
 
-Status: fixed, except for a kill of another firm's account or of another firm
+Status: fixed
 
 Found by: a model tester.
 
@@ -11,14 +11,14 @@ Cause: A reading of the action clock precedes each setting, so it counts as a wa
 
 Fix: A reading is no longer urgent. The leader answers it once it is committed, so it does not wait for the import. The control that follows
 is urgent itself, if its caller may issue it and it can forbid or cancel orders. A review by a model found that a firm's operator could still name another
-firm's account, login or firm. The admin node now checks that subject without a read barrier, and announces only the caller's own.
+firm's account, login or firm. A second fix checked that subject in the admin node, from a ledger that could be stale or late, and not for a kill, which
+waits for no read. Now the sequencer's leader decides, by its own state and with the check that it applies to the action: a request is urgent only if its
+operator is not revoked and, for a firm, owns the subject. An announcement is a request of the same form that changes nothing, so one rule covers both.
 
-Test: `test_only_a_permitted_control_is_announced`, `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt` and
-`PendingClockReadingsTest`. The first replaces a test that counted rejects, which an overloaded host also gave without any query.
-`test_firms_control_is_announced_only_for_a_subject_of_that_firm` covers the subject, and `test_kill_of_another_firms_account_is_not_announced` is an
-expected failure. They count log entries: no test trades beside an import, or checks that the admin node sets `OrderedAdminRequest::is_urgent`.
+Test: `OperatorTest.OnlyAControlThatItsOperatorMayIssueIsUrgent`, `test_only_a_permitted_control_is_urgent`, and
+`test_queries_and_refused_controls_during_an_import_refuse_no_order`, which trades beside two imports of 190,000 rows. An overloaded host
+gives `stream_gap` without any request, so that test requires that the leader has counted no urgent message.
 
 Cost: If a read barrier takes over 100 ms, `action time` accepts a token by the admin node's last copy of the operators. A token that was revoked
-since can then read the clock, but the sequencer refuses its action. A firm's control waits for one ledger, at most 100 ms, and is not announced if that
-ledger predates the account's move to the firm. A kill waits for no read, so it stops trading during an import even if the sequencer then refuses it.
-So does a control of the venue, or of a firm for its own subject, that the sequencer refuses.
+since can then read the clock, but the sequencer refuses its action.
+A control that its operator may issue stops trading while it waits, also if the sequencer then refuses it for another reason.

@@ -12,7 +12,8 @@ Cause: The sequencer applies an import as one command.
 Fix: Once a control has waited for 0.3 s, the sequencer stops trading until half a second after it has applied. Its reading of the
 action clock does not wait, so the control is in the log before trading resumes. See [the journal](../controls-under-slow-disks.md).
 
-Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`. That trading does not resume before a limit applies rests on three manual runs, and has no test.
+Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`. `test_trading_stops_until_a_control_behind_an_import_applies` trades beside an update of 190,000 rows, and requires that no order that
+is sent 1 s after a limit or restriction reached the sequencer is accepted.
 
 Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
 import's limit. An import beside which no control waits refuses nothing.

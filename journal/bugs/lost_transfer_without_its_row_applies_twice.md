@@ -17,5 +17,5 @@ Test: `test_lost_transfer_applies_once_if_its_audit_row_arrives_late`,
 `test_firms_transfer_applies_once_after_a_restore_without_its_row` and
 `test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore`.
 
-Cost: Such a transfer takes one more commit, and a firm's needs an account service. Two transfers that the venue and a
+Cost: Under rule version 4 the sequencer does this itself. Before that, such a transfer takes one more commit, and a firm's needs an account service. Two transfers that the venue and a
 firm give the same id, account and amount count as one.

@@ -2,6 +2,7 @@
 
 #include "channel/time_reply_sender.h"
 #include "wire/event_definitions.h"
+#include "wire/transfer_request.h"
 
 #include <algorithm>
 #include <utility>
@@ -67,12 +68,18 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
   request.attempts.push_back({poll_time_ + 2 * kSubmitTimeout, operator_id, std::move(on_reply)});
 }
 
-void AdminNode::request_action_time(TimeHandler on_time, bool is_urgent) {
+void AdminNode::request_action_time(TimeHandler on_time) {
   if (time_handlers_.size() >= kMaxPendingCount) {
     return on_time(std::nullopt);
   }
   time_handlers_.emplace(++last_time_tag_, std::move(on_time));
-  channel_.send_message(ActionTimeRequest{.is_urgent = is_urgent, .tag = last_time_tag_});
+  channel_.send_message(ActionTimeRequest{.tag = last_time_tag_});
+}
+
+void AdminNode::announce_urgent_action(OperatorId operator_id, const StreamEvent& subject) {
+  if (channel_.get_unconfirmed_bytes() < 2 * kMaxUnconfirmedBytes) {  // An import can exceed one.
+    channel_.send_message(make_control_announcement(operator_id, subject));
+  }
 }
 
 std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id) const {
@@ -139,7 +146,9 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.is_repeat_only = key.is_repeat_only;
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
-    if (batch.size() == 1 || (remaining_count == 0 && key.issue_time != LogTime::max())) {
+    if (!key.transfer_id_text.empty() && get_rule_version() >= RuleVersion::kRelease041) {
+      channel_.send_message(TransferRequest::from_request(request, key.transfer_id_text));
+    } else if (batch.size() == 1 || (remaining_count == 0 && key.issue_time != LogTime::max())) {
       channel_.send_message(OrderedAdminRequest{
           .is_urgent = key.is_urgent,
           .repeated_firm_number = static_cast<std::uint16_t>(

@@ -36,11 +36,10 @@ class AdminNode final : public Node {
   void release_audit_row(AuditRowKey key) { channel_.send_message(AuditRowRelease{.key = key}); }
   /// Reads the sequencer's action clock. Calls `on_time` once, with std::nullopt if the channel is
   /// reset or full.
-  void request_action_time(TimeHandler on_time, bool is_urgent = false);
-  /// For an urgent action that may have to wait for a read before its submission.
-  void announce_urgent_action() {
-    request_action_time([](auto /*time*/) {}, /*is_urgent=*/true);
-  }
+  void request_action_time(TimeHandler on_time);
+  /// For an urgent action that may have to wait for a read before its submission. The parameters
+  /// are those of make_control_announcement.
+  void announce_urgent_action(OperatorId operator_id, const StreamEvent& subject);
   /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
   [[nodiscard]] std::optional<AdminReply> find_unconfirmed_reply(RequestId request_id) const;
 

@@ -91,8 +91,8 @@ std::future<std::optional<LogTime>> ClusterAccess::request_action_time() {
   return future;
 }
 
-void ClusterAccess::announce_urgent_action() {
-  std::ignore = loop_.execute_task([&] { node_.announce_urgent_action(); });
+void ClusterAccess::announce_urgent_action(OperatorId operator_id, const StreamEvent& subject) {
+  std::ignore = loop_.execute_task([&] { node_.announce_urgent_action(operator_id, subject); });
 }
 
 std::optional<AdminReply> ClusterAccess::find_unconfirmed_reply(RequestId request_id) {

@@ -56,7 +56,7 @@ class ClusterAccess {
   /// Does not wait. As AdminNode::request_action_time.
   [[nodiscard]] std::future<std::optional<LogTime>> request_action_time();
   /// As AdminNode::announce_urgent_action.
-  void announce_urgent_action();
+  void announce_urgent_action(OperatorId operator_id, const StreamEvent& subject);
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
   /// As AdminNode::find_unconfirmed_reply.

@@ -5,8 +5,6 @@
 #include <utility>
 
 #include "channel/path_selector.h"
-#include "wire/admin_messages.h"
-#include "wire/event_definitions.h"
 
 namespace kestrel {
 namespace {
@@ -30,23 +28,6 @@ bool is_newer(const Confirmation& next, const Confirmation& previous) {
   return next.session > previous.session ||
          (next.session == previous.session && next.received_count > previous.received_count) ||
          next.own_position.index > previous.own_position.index;
-}
-
-bool has_urgent_message(Bytes admin_messages) {
-  while (!admin_messages.empty()) {
-    const Bytes message = consume_message(admin_messages);
-    if (get_message_type(message) == MessageType::kActionTimeRequest &&
-        load_value<ActionTimeRequest>(message).is_urgent) {
-      return true;
-    }
-    if (get_message_type(message) == MessageType::kOrderedAdminRequest) {
-      const auto ordered = load_value<OrderedAdminRequest>(message);
-      if (ordered.is_urgent || is_kill(ordered.request.event)) {
-        return true;
-      }
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -128,8 +109,9 @@ replication::ProposalKind GroupInput::classify_messages(const Peer& peer, Bytes 
   if (role == (host_.node.node_id.role == Role::kEngine ? Role::kGateway : Role::kEngine)) {
     return ProposalKind::kBulk;
   }
-  return role == Role::kAdmin && has_urgent_message(messages) ? ProposalKind::kUrgent
-                                                              : ProposalKind::kControl;
+  return role == Role::kAdmin && host_.service.has_urgent_message(messages)
+             ? ProposalKind::kUrgent
+             : ProposalKind::kControl;
 }
 
 bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now) {

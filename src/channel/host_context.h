@@ -7,6 +7,7 @@
 #include "channel/channel_sender.h"
 #include "channel/channel_table.h"
 #include "channel/segment_router.h"
+#include "channel/service.h"
 #include "core/order_stages.h"
 #include "replication/replica.h"
 
@@ -17,6 +18,7 @@ struct HostContext {
   NodeContext node;
   ChannelTable& channels;
   Replica& replica;
+  const Service& service;
   const AcceptedMessages& accepted_messages;
   SegmentRouter router{node};
   /// Of the newest applied entry that a peer can depend on. Confirmations do not count, or two

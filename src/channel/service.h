@@ -28,6 +28,10 @@ class Service : public Application {
   /// Pure, so that a class that wraps a service cannot omit it.
   void set_rule_version(RuleVersion version) override = 0;
 
+  /// Returns whether an admin node's `messages`, which the leader is about to log, have a control
+  /// that must apply within a second. The state can be that within an unfinished command.
+  [[nodiscard]] virtual bool has_urgent_message(Bytes /*messages*/) const { return false; }
+
   /// In a backlog, announces the messages of the next calls. It must not change the state.
   virtual void prefetch_messages(std::span<const Bytes> /*commands*/) {}
   /// The following input belongs to a new leader's history.

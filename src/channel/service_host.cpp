@@ -8,7 +8,7 @@ ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& c
                          Service& service)
     : ServiceMachine{context, channels, service},
       replica_{context, disk, *this},
-      host_{context, channels, replica_, get_accepted_messages()},
+      host_{context, channels, replica_, service, get_accepted_messages()},
       commit_timer_{context.metrics, OrderStage::kCommit} {}
 
 void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {

@@ -205,8 +205,8 @@ std::vector<Sequence> list_unaudited_sequences(const fs::path& directory,
   }
   std::set<Sequence> sequences;
   for (const CompletedRequest& request : requests) {
-    if (request.sequence != Sequence{} && !audited_requests.contains(request.sequence) &&
-        !audited_ids.contains(request.request_id)) {
+    if (request.status == RequestStatus::kOk && request.sequence != Sequence{} &&
+        !audited_requests.contains(request.sequence) && !audited_ids.contains(request.request_id)) {
       sequences.insert(request.sequence);
     }
   }

@@ -122,7 +122,8 @@ std::vector<UnconfirmedCommand> list_unconfirmed_commands(
   const Sequence base = get_generation_range(get_generation(state.last_sequence)).after;
   std::set<std::pair<Sequence, EngineId>> keys;
   for (const CompletedRequest& request : requests) {
-    for (std::uint8_t index = 0; request.sequence > base && index < engine_count; ++index) {
+    const bool has_events = request.status == RequestStatus::kOk && request.sequence > base;
+    for (std::uint8_t index = 0; has_events && index < engine_count; ++index) {
       for (const Sequence sequence : {request.sequence - 1, request.sequence}) {
         if (sequence > state.log_sequence ||
             !sequencer.get_admin_processor().get_engine_commands().is_confirmed(

@@ -7,6 +7,7 @@
 #include "core/checkpoint_section.h"
 #include "sequencer/operator_validation.h"
 #include "sequencer/risk_validation.h"
+#include "stream/request_key.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -67,6 +68,11 @@ void AdminProcessor::on_message(NodeId peer, const OrderedAdminRequest& ordered,
              has_firm ? static_cast<FirmId>(ordered.repeated_firm_number - 1) : kAllFirms);
 }
 
+void AdminProcessor::on_message(NodeId peer, const TransferRequest& transfer, EntryTime time) {
+  on_request(peer, transfer.to_request(), time, std::nullopt, {}, kAllFirms,
+             std::string{transfer.get_request_id_text()});
+}
+
 void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, EntryTime time) {
   channels_.send_message(
       peer, ActionTimeReply{.tag = request.tag, .time = action_times_.read_clock(time.log)});
@@ -83,7 +89,8 @@ void AdminProcessor::on_message(NodeId /*peer*/, const AuditRowRelease& release,
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, EntryTime time,
                                 std::optional<LogTime> issue_time, Duration uncertainty,
-                                FirmId repeated_firm_id) {
+                                FirmId repeated_firm_id,
+                                std::optional<std::string> request_id_text) {
   Batch& batch = batches_[peer];
   if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
     batch.push_back(request);
@@ -97,7 +104,8 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, EntryT
                                  .request_date = get_expiry_date(request, time.wall),
                                  .request_id_high = request.request_id_high};
   active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time,
-                                issue_time, uncertainty, repeated_firm_id});
+                                issue_time, uncertainty, repeated_firm_id,
+                                std::move(request_id_text)});
   XXH3_64bits_reset(hash_state_.get());
   resume_request();
 }
@@ -175,16 +183,6 @@ const CompletedRequest* AdminProcessor::find_confirmed_outcome(OutcomeRequest re
              : nullptr;
 }
 
-bool AdminProcessor::has_accepted_request(const RequestIdentity& identity) const {
-  const CompletedRequest* request = request_log_.find_request(
-      {.request_id = identity.request_id, .request_id_high = identity.request_id_high});
-  if (const PendingWithdrawal* const pending = withdrawals_.find_withdrawal(identity.request_id)) {
-    request = &pending->request;
-  }
-  return request != nullptr && request->status == kOk &&
-         request->request_hash == identity.request_hash;
-}
-
 std::vector<KillAuditRow> AdminProcessor::list_kill_audit_rows(AuditRowKey first,
                                                                std::size_t limit) const {
   std::vector<KillAuditRow> rows = kill_audit_rows_.list_rows(first, limit);
@@ -245,7 +243,31 @@ void AdminProcessor::hash_part(std::size_t index) {
   XXH3_64bits_update(hash_state_.get(), bytes.data(), bytes.size());
   if (index + 1 == active_->batch.size()) {
     active_->outcome.request_hash = XXH3_64bits_digest(hash_state_.get());
-    admit_request();
+    identify_request();
+  }
+}
+
+// Step 0 tries the venue's key. Only a request under that key continues with those of the firms,
+// all of them, because the account may have changed its firm. A stored refusal is final only for
+// the party whose key has it.
+void AdminProcessor::find_equal_transfer(std::size_t index) {
+  const std::string& text = *active_->request_id_text;
+  const auto firms = state_.get_risk_settings().get_firms();
+  const RequestIdHash key =
+      hash_request_id(text, index == 0 ? "" : trim_text(firms[index - 1].name));
+  const CompletedRequest* const accepted = find_accepted_transfer(
+      {.request_id = key.request_id, .request_id_high = key.request_id_high});
+  if (accepted == nullptr) {
+    if (index == firms.size() || (index == 0 && key.request_id != active_->outcome.request_id)) {
+      admit_request();
+    }
+  } else if (accepted->sequence == Sequence{}) {  // Its gateway has yet to decide.
+    refuse_active_request(kUnavailable);
+  } else {
+    CompletedRequest outcome = *accepted;
+    outcome.request_id = active_->outcome.request_id;
+    commands_.reply_when_applied(active_->peer, outcome, true);
+    end_active_request();
   }
 }
 
@@ -419,10 +441,44 @@ void AdminProcessor::begin_phase(Step step) {
   active_->next_index = 0;
 }
 
+// After generation 0, the venue repeats a firm's lost transfer, and may not know the firm's key. So
+// the venue's and a firm's transfer with the same id and arguments are duplicates of each other.
+void AdminProcessor::identify_request() {
+  const AdminRequest& request = active_->batch[0];
+  const Operator* const requester = find_requester(request, state_);
+  if (requester == nullptr) {
+    return refuse_active_request(kOperatorRevoked);
+  }
+  // A firm may learn the venue's outcome only for its own account. A request without the high half
+  // of a key was not derived from an id's text.
+  if (state_.get_rule_version() < RuleVersion::kRelease041 || state_.get_generation() == 0 ||
+      !is_transfer(request.event) || request.event.account_id == kNoAccount ||
+      request.request_id_high == 0 || request.is_repeat_only ||
+      check_firm_scope(*requester, request, state_) != kOk ||
+      find_accepted_transfer(active_->outcome) != nullptr) {
+    admit_request();
+  } else if (active_->request_id_text) {
+    begin_phase(&AdminProcessor::find_equal_transfer);
+  } else {  // It was sent before the activation. Its retry is a TransferRequest.
+    refuse_active_request(kUnavailable);
+  }
+}
+
+const CompletedRequest* AdminProcessor::find_accepted_transfer(const CompletedRequest& key) const {
+  const PendingWithdrawal* const pending = withdrawals_.find_withdrawal(key.request_id);
+  const CompletedRequest* const outcome =
+      pending != nullptr ? &pending->request : request_log_.find_request(key);
+  if (outcome == nullptr || outcome->status != kOk) {
+    return nullptr;
+  }
+  AdminRequest request = active_->batch[0];
+  request.request_id = key.request_id;
+  const auto bytes = get_hashed_bytes(request);
+  return XXH3_64bits(bytes.data(), bytes.size()) == outcome->request_hash ? outcome : nullptr;
+}
+
 void AdminProcessor::admit_request() {
-  if (find_requester(active_->batch[0], state_) == nullptr) {
-    refuse_active_request(kOperatorRevoked);
-  } else if (answer_duplicate(active_->peer, active_->outcome)) {
+  if (answer_duplicate(active_->peer, active_->outcome)) {
     end_active_request();
   } else if (active_->batch[0].is_repeat_only) {
     refuse_active_request(kRequestIdConflict);
@@ -604,6 +660,10 @@ void AdminProcessor::complete_active_request(RequestStatus status, std::size_t r
   }
   if (status == kOk && is_transfer(active_->batch[0].event)) {
     action_times_.record_transfer(active_->batch[0].event, active_->time.log);
+  }
+  if (is_secret_claim(active_->batch[0].event) &&
+      state_.get_rule_version() >= RuleVersion::kRelease041) {
+    active_->outcome.sequence = state_.get_last_sequence();
   }
   if (active_->batch[0].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
     active_->outcome.request_date =

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "sequencer/action_times.h"
 #include "sequencer/admin_actions.h"
@@ -14,7 +15,7 @@
 #include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
 #include "sequencer/trade_breaks.h"
-#include "wire/outcome_messages.h"
+#include "wire/transfer_request.h"
 
 namespace kestrel {
 
@@ -28,6 +29,7 @@ class AdminProcessor {
   // One for each of AdminToSequencer. `time` is that of the log entry.
   void on_message(NodeId peer, const AdminRequest& request, EntryTime time);
   void on_message(NodeId peer, const OrderedAdminRequest& ordered, EntryTime time);
+  void on_message(NodeId peer, const TransferRequest& transfer, EntryTime time);
   void on_message(NodeId peer, const ActionTimeRequest& request, EntryTime time);
   void on_message(NodeId peer, const AuditRowPart& part, EntryTime time);
   void on_message(NodeId peer, const AuditRowRelease& release, EntryTime time);
@@ -54,8 +56,6 @@ class AdminProcessor {
   [[nodiscard]] const ActionClock& get_action_clock() const { return action_times_.get_clock(); }
   /// Returns null unless the id has an outcome that no engine has yet to apply.
   [[nodiscard]] const CompletedRequest* find_confirmed_outcome(OutcomeRequest request) const;
-  /// Returns whether the request has applied, or is a pending withdrawal.
-  [[nodiscard]] bool has_accepted_request(const RequestIdentity& identity) const;
   /// As KillAuditRows::list_rows, with the outcomes.
   [[nodiscard]] std::vector<KillAuditRow> list_kill_audit_rows(AuditRowKey first,
                                                                std::size_t limit) const;
@@ -75,10 +75,11 @@ class AdminProcessor {
     Batch& batch;
     CompletedRequest outcome;
     AccountIndex existing_account_count = 0;
-    EntryTime time;                       // Of the log entry.
-    std::optional<LogTime> issue_time;    // Only of an OrderedAdminRequest.
-    Duration uncertainty{};               // Of `issue_time`.
-    FirmId repeated_firm_id = kAllFirms;  // See OrderedAdminRequest.
+    EntryTime time;                              // Of the log entry.
+    std::optional<LogTime> issue_time;           // Only of an OrderedAdminRequest.
+    Duration uncertainty{};                      // Of `issue_time`.
+    FirmId repeated_firm_id = kAllFirms;         // See OrderedAdminRequest.
+    std::optional<std::string> request_id_text;  // Only of a TransferRequest.
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;
@@ -90,9 +91,11 @@ class AdminProcessor {
 
   void on_request(NodeId peer, const AdminRequest& request, EntryTime time,
                   std::optional<LogTime> issue_time = std::nullopt, Duration uncertainty = {},
-                  FirmId repeated_firm_id = kAllFirms);
+                  FirmId repeated_firm_id = kAllFirms,
+                  std::optional<std::string> request_id_text = std::nullopt);
 
   void hash_part(std::size_t index);
+  void find_equal_transfer(std::size_t index);
   void check_part(std::size_t index);
   void check_addition_part(std::size_t index);
   void apply_part(std::size_t index);
@@ -104,7 +107,11 @@ class AdminProcessor {
   void report_import_finding(std::size_t index, RequestStatus status, bool is_creation = false);
   [[nodiscard]] bool is_new_account(AccountId account_id) const;
   void begin_phase(Step step);
+  void identify_request();
   void admit_request();
+  /// Returns the active transfer as it has applied under the key of `key`, or is pending. Returns
+  /// null if that key is unused, or has a refusal or another request.
+  [[nodiscard]] const CompletedRequest* find_accepted_transfer(const CompletedRequest& key) const;
   [[nodiscard]] bool answer_duplicate(NodeId peer, const CompletedRequest& request);
   [[nodiscard]] RequestStatus check_admission() const;
   /// `request` is the active one, or has the effect of one of its parts.

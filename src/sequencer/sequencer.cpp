@@ -1,6 +1,7 @@
 #include "sequencer/sequencer.h"
 
 #include "core/checkpoint_section.h"
+#include "sequencer/operator_validation.h"
 
 namespace kestrel {
 
@@ -11,6 +12,9 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
       admin_{context.genesis, state_, suspended_owners_, channels},
       report_count_{
           context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
+      urgent_count_{context.metrics.add_counter("sequencer_urgent_messages_total",
+                                                "Controls and their announcements that stop "
+                                                "trading if they wait, counted by the leader")},
       genesis_instrument_count_{context.genesis.instruments.size()} {}
 
 Result<> Sequencer::check_engine_messages(Bytes messages) const {
@@ -29,6 +33,24 @@ Result<> Sequencer::check_engine_messages(Bytes messages) const {
     }
   }
   return {};
+}
+
+// A control that its operator may not issue stops nobody's trading.
+bool Sequencer::has_urgent_message(Bytes messages) const {
+  std::uint64_t count = 0;
+  while (!messages.empty()) {
+    if (const Bytes message = consume_message(messages);
+        get_message_type(message) == MessageType::kOrderedAdminRequest) {
+      const auto ordered = load_value<OrderedAdminRequest>(message);
+      const Operator* const requester = find_requester(ordered.request, state_);
+      if ((ordered.is_urgent || is_kill(ordered.request.event)) && requester != nullptr &&
+          check_firm_scope(*requester, ordered.request, state_) == RequestStatus::kOk) {
+        ++count;
+      }
+    }
+  }
+  urgent_count_.add(count);
+  return count > 0;
 }
 
 void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
@@ -122,21 +144,6 @@ void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& tran
           request ? admin_.find_confirmed_outcome(*request) : nullptr) {
     transport.send(datagram.source, MessageKind::kOutcomeReply, to_bytes(*outcome), {});
   }
-}
-
-void Sequencer::answer_outcome_search(const Datagram& datagram, Transport& transport) const {
-  Bytes payload = datagram.payload;
-  const auto search = consume_value<OutcomeSearch>(payload);
-  if (!search) {
-    return;
-  }
-  OutcomeSearchReply reply{.tag = search->tag, .last_sequence = state_.get_last_sequence()};
-  for (auto identity = consume_value<RequestIdentity>(payload);
-       identity && !admin_.has_accepted_request(*identity);
-       identity = consume_value<RequestIdentity>(payload)) {
-    ++reply.index;
-  }
-  transport.send(datagram.source, kOutcomeSearchReplyKind, to_bytes(reply), {});
 }
 
 // Leaves in `messages` those that follow an unfinished request.

@@ -18,6 +18,7 @@ class Sequencer final : public Service {
   Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
 
   Result<> check_engine_messages(Bytes messages) const override;
+  bool has_urgent_message(Bytes messages) const override;
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void set_rule_version(RuleVersion version) override;
   [[nodiscard]] bool has_unfinished_command() const override {
@@ -40,8 +41,6 @@ class Sequencer final : public Service {
   [[nodiscard]] const AdminProcessor& get_admin_processor() const { return admin_; }
   /// Ignores a malformed kOutcomeRequest. Changes no state.
   void answer_outcome_request(const Datagram& datagram, Transport& transport) const;
-  /// Likewise, for kOutcomeSearchKind.
-  void answer_outcome_search(const Datagram& datagram, Transport& transport) const;
 
  private:
   void repeat_added_instruments();
@@ -85,6 +84,7 @@ class Sequencer final : public Service {
   alignas(sizeof(StreamEvent)) std::array<StreamEvent, 128> reports_;
   std::size_t unpublished_count_ = 0;
   Metric& report_count_;
+  Metric& urgent_count_;
   std::size_t genesis_instrument_count_;
   RuleVersion rule_version_ = kCurrentRuleVersion;
 };

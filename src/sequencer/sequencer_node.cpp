@@ -28,8 +28,6 @@ void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
     host_.on_datagram(datagram, now);
   } else if (datagram.kind == MessageKind::kOutcomeRequest && get_replica().is_serving()) {
     sequencer_.answer_outcome_request(datagram, transport_);
-  } else if (datagram.kind == kOutcomeSearchKind && get_replica().is_serving()) {
-    sequencer_.answer_outcome_search(datagram, transport_);
   } else if (datagram.kind == kVersionReplyKind) {
     const auto version = upgrade_poll_.on_reply(datagram, now.monotonic);
     if (version && get_replica().is_leader()) {

@@ -1,1 +1,1 @@
-kestrel_add_library(stream kestrel_storage kestrel_wire)
+kestrel_add_library(stream kestrel_storage kestrel_wire PkgConfig::xxhash)

@@ -15,8 +15,7 @@ namespace kestrel {
 /// Reads the clock by which the sequencer orders actions. See ActionTimes.
 struct ActionTimeRequest {
   MessageType type = MessageType::kActionTimeRequest;
-  Flag is_urgent = false;  // It announces an urgent OrderedAdminRequest that waits for a read.
-  std::array<std::uint8_t, 6> padding{};
+  std::array<std::uint8_t, 7> padding{};
   std::uint64_t tag = 0;  // Echoed.
 };
 
@@ -34,7 +33,8 @@ struct ActionTimeReply {
 /// the closed market, which follows every trade that the action allows.
 struct OrderedAdminRequest {
   MessageType type = MessageType::kOrderedAdminRequest;
-  /// Trading stops while it waits behind a long command, as for a kill. It changes no result.
+  /// Trading stops while it waits behind a long command, as for a kill, unless its operator is
+  /// revoked or of another firm than its subject. It changes no result.
   Flag is_urgent = false;
   /// One more than the FirmId of the firm whose lost request this repeats, or 0. Under rule version
   /// 4, a kill or suspension then counts as that firm's.
@@ -46,6 +46,14 @@ struct OrderedAdminRequest {
   AdminRequest request;
 };
 
+/// Announces an urgent request of `operator_id` that waits for a read. `subject` is an event on the
+/// same account, login or firm. It asks for the outcome of an unused id, and so changes nothing.
+[[nodiscard]] inline OrderedAdminRequest make_control_announcement(OperatorId operator_id,
+                                                                   const StreamEvent& subject) {
+  return {.is_urgent = true,
+          .request = {.operator_id = operator_id, .is_repeat_only = true, .event = subject}};
+}
+
 /// One for each request of an import that is invalid or changes something. They precede its first
 /// AdminReply, but not that of a duplicate.
 struct ImportFinding {
@@ -56,6 +64,16 @@ struct ImportFinding {
   std::uint32_t index = 0;  // Within the batch.
   RequestId request_id{};
 };
+
+/// A secret claim is an AdminRequest that the sequencer refuses and stores; see admin::SecretClaim.
+/// Under rule version 4, its AdminReply::sequence is the stream's last one when it was stored.
+[[nodiscard]] inline StreamEvent make_secret_claim(const TokenHash& token_hash) {
+  return make_event(EventType::kLimitsChanged, kNoAccount, token_hash);
+}
+
+[[nodiscard]] inline bool is_secret_claim(const StreamEvent& event) {
+  return event.type == EventType::kLimitsChanged && event.account_id == kNoAccount;
+}
 
 /// Identifies one attempt of a kill, by the fields of its AdminRequest.
 struct AuditRowKey {

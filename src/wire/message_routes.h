@@ -13,6 +13,7 @@
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 #include "wire/superseded_messages.h"
+#include "wire/transfer_request.h"
 
 // Which role sends each channel message to which. A leader commits only these messages, a replica
 // stops on any other, and a group's service needs a handler for each of them to compile.
@@ -51,7 +52,7 @@ using GatewayToSequencer =
     MessageList<ConditionalLoginRequest, RenewalRequest, AcquireRequest, LoginAcquireRequest,
                 TokenAcquireRequest, WithdrawalDecision>;
 using AdminToSequencer = MessageList<AdminRequest, OrderedAdminRequest, ActionTimeRequest,
-                                     AuditRowPart, AuditRowRelease>;
+                                     AuditRowPart, AuditRowRelease, TransferRequest>;
 
 using EngineToGateway = MessageList<OrderResponse, OpenOrder, FenceReply, EntryStamp, DayReply,
                                     CredentialReply, OrderIdReply, SupersededOrderResponse,

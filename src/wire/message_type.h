@@ -77,6 +77,7 @@ enum class MessageType : std::uint8_t {
   kUsageReport = 88,          // Engine to sequencer.
   kFirmControl = 89,          // Sequencer to engine.
   kImportFinding = 90,        // Sequencer to admin node.
+  kTransferRequest = 91,      // Admin node to sequencer.
   kBreakReport = 96,          // Engine to sequencer.
   kMoveReport = 92,           // Engine to sequencer.
   kBrokenExecution = 97,      // Engine to gateway.

@@ -1,59 +1,131 @@
-"""Tests which requests would stop trading if they waited behind an import."""
+"""Tests which requests stop trading while they wait behind an import."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cluster import run_kestrel
+from kestrel_client import Accepted, Canceled, RejectReason, TimeInForce
 from support.risk_desk import RiskDesk
-from support.waiting import wait_until
+from support.session import LARGE_ACCOUNT_IDS, open_session
+from support.waiting import Deadline, sleep_until, wait_until
+
+ROW_COUNT = 190_000
+TRADER_ID = LARGE_ACCOUNT_IDS[0]
+# A control that waits no longer than this needs no stop of trading.
+MAX_CONTROL_SECONDS = 1
 
 
-def read_sequencer_log(desk, cluster):
-    """Return the sequencer's log, with the entries of all earlier commands."""
-    def read_log():
-        return run_kestrel("journal", "log", cluster.find_leader("sequencer").data_directory).stdout
-
-    desk.run_command("account deposit 1 1")
-    wait_until(lambda: "deposit" in read_log(), "the last entry")
-    return read_log()
+def count_urgent_messages(cluster):
+    return sum(cluster.fetch_metrics("sequencer", "sequencer_urgent_messages_total"))
 
 
-def test_only_a_permitted_control_is_announced(start_exchange):
+def create_firm_operator(desk):
+    desk.run_command("firm create NORTH")
+    desk.run_command("account set-firm 2 NORTH")
+    return desk.create_operator("nora", "admin", "NORTH")
+
+
+def write_accounts(path, balance):
+    path.write_text("account_id,balance,max_open_orders\n" + "".join(
+        f"{1000 + index},{balance},{balance // 10}\n" for index in range(ROW_COUNT)))
+    return path
+
+
+def send_order(session):
+    """Return the reason of the reject, or None if the order is accepted."""
+    session.send_order(2, time_in_force=TimeInForce.IMMEDIATE_OR_CANCEL)
+    if not isinstance(report := session.receive_report(), Accepted):
+        return report.reason
+    session.expect_report(Canceled)
+    return None
+
+
+def test_only_a_permitted_control_is_urgent(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
     viewer = desk.create_operator("vera", "viewer", "default")
-    operator = desk.create_operator("rita", "risk", "default")
+    operator = create_firm_operator(desk)
     for caller in (viewer, operator, desk):
         caller.run_command("action time")
     operator.expect_refusal("forbidden", "market halt")
     viewer.expect_refusal("forbidden", "account set-limits 1 --max-open-orders 1")
-    operator.run_command("account unrestrict 1 SYM000")
-    operator.run_command("account set-limits 1 --max-open-orders 1")
-    assert read_sequencer_log(desk, cluster).count("type=control_announcement") == 1
+    operator.run_command("account unrestrict 2 SYM000")
+    assert count_urgent_messages(cluster) == 0
 
-
-def test_firms_control_is_announced_only_for_a_subject_of_that_firm(start_exchange):
-    cluster = start_exchange()
-    desk = RiskDesk(cluster)
-    desk.run_command("firm create NORTH")
-    desk.run_command("account set-firm 2 NORTH")
-    operator = desk.create_operator("nora", "admin", "NORTH")
-    commands = ["account set-limits {account_id} --max-open-orders 1", "firm suspend {firm}",
-                "login update U{account_id:05} --enabled false"]
-    for command in commands:
+    # A kill waits for no read. Any other control is announced, and is then urgent itself.
+    for command, message_count in [
+        ("account set-limits {account_id} --max-open-orders 1", 2), ("firm suspend {firm}", 2),
+        ("account set-position-limit {account_id} --max-long 1", 2),
+        ("login update U{account_id:05} --enabled false", 2), ("account kill {account_id}", 1),
+        ("firm kill {firm}", 1),
+    ]:
+        previous_count = count_urgent_messages(cluster)
         operator.run_command(command.format(account_id=1, firm="default"), expected_exit_code=1)
         operator.run_command(command.format(account_id=9999, firm="NONE"), expected_exit_code=1)
+        assert count_urgent_messages(cluster) == previous_count, command
         operator.run_command(command.format(account_id=2, firm="NORTH"))
-    assert read_sequencer_log(desk, cluster).count("type=control_announcement") == len(commands)
+        # A slow command is also sent to another admin node, or again.
+        assert count_urgent_messages(cluster) >= previous_count + message_count, command
 
 
-@pytest.mark.xfail(reason="clock_query_stops_trading_during_import: a kill waits for no check",
-                   strict=True, raises=pytest.fail.Exception)
-def test_kill_of_another_firms_account_is_not_announced(start_exchange):
-    cluster = start_exchange()
+def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
+    cluster = start_exchange("gateway.gap_timeout=200ms")
     desk = RiskDesk(cluster)
-    desk.run_command("firm create NORTH")
-    operator = desk.create_operator("nora", "risk", "NORTH")
-    operator.run_command("action time")  # The admin node then knows the token.
-    operator.expect_refusal("unknown_account", "account kill 1")
-    if "type=control_announcement" in read_sequencer_log(desk, cluster):
-        pytest.fail("a refused kill is announced")
+    viewer = desk.create_operator("vera", "viewer", "default")
+    operator = create_firm_operator(desk)
+    session = open_session(cluster, TRADER_ID)
+    reject_reasons = set()
+
+    def repeat_command(importer, caller, command, expected_exit_code):
+        while importer.poll() is None:
+            caller.run_command(command, expected_exit_code=expected_exit_code)
+
+    for balance in (100, 50):
+        path = write_accounts(tmp_path / "accounts.csv", balance)
+        with desk.start_command("account import --update", path) as importer, \
+                ThreadPoolExecutor() as executor:
+            callers = [executor.submit(repeat_command, importer, *arguments) for arguments in [
+                (viewer, "action time", 0), (operator, f"account kill {TRADER_ID}", 1),
+                (operator, "firm kill default", 1),
+                (operator, f"account set-limits {TRADER_ID} --max-open-orders 1", 1)]]
+            while importer.poll() is None:
+                reject_reasons.add(send_order(session))
+                sleep_until(time.monotonic() + 0.02)
+        assert importer.returncode == 0
+        for caller in callers:
+            caller.result()
+    assert count_urgent_messages(cluster) == 0
+    # An overloaded host delays commits or confirmations, which stops trading without any request.
+    assert reject_reasons - {RejectReason.STREAM_GAP} == {None}
+
+
+@pytest.mark.parametrize("command, expected_reason", [
+    (f"account set-limits {TRADER_ID} --max-order-quantity 1", RejectReason.ORDER_QUANTITY_LIMIT),
+    (f"account restrict {TRADER_ID} SYM000", RejectReason.RESTRICTED_SYMBOL),
+])
+def test_trading_stops_until_a_control_behind_an_import_applies(start_exchange, tmp_path, command,
+                                                                expected_reason):
+    cluster = start_exchange("gateway.gap_timeout=100ms")
+    desk = RiskDesk(cluster)
+    path = tmp_path / "accounts.csv"
+    desk.apply_action("account import", write_accounts(path, 100))
+    session = open_session(cluster, TRADER_ID)
+    leader = cluster.find_leader("sequencer")
+    sequence = leader.fetch_metric("stream_last_sequence")
+    with desk.start_command("account import --update", write_accounts(path, 50)) as importer:
+        wait_until(lambda: leader.fetch_metric("stream_last_sequence") > sequence, "the import")
+        with desk.start_command(command) as control:
+            wait_until(lambda: count_urgent_messages(cluster) > 0, "the control's announcement")
+            end_time = time.monotonic() + MAX_CONTROL_SECONDS
+            deadline = Deadline("the control")
+            while True:
+                deadline.check()
+                is_late = time.monotonic() >= end_time
+                if (reason := send_order(session)) == expected_reason:
+                    break
+                assert reason == RejectReason.STREAM_GAP or (reason is None and not is_late)
+                sleep_until(time.monotonic() + 0.01)
+            control.communicate()
+        importer.communicate()
+    assert (importer.returncode, control.returncode) == (0, 0)

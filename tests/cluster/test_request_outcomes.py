@@ -287,8 +287,6 @@ def test_venues_retry_of_a_lost_transfer_applies_once_at_a_node_without_its_row(
     assert fetch_balance(desk, 1) == "1000100.0000"
 
 
-@pytest.mark.xfail(reason="venue_retry_without_row_applies_twice: a search precedes its transfer",
-                   strict=True, raises=pytest.fail.Exception)
 def test_concurrent_equal_transfers_of_a_firm_and_the_venue_apply_once(cluster, desk):
     operator = create_firm_operator(desk)
     cluster.run_command("down")
@@ -304,8 +302,7 @@ def test_concurrent_equal_transfers_of_a_firm_and_the_venue_apply_once(cluster, 
         operator.run_command(command, format_url_option(cluster, "admin-0"))
         cluster.set_fault_rules("sequencer")
         venue_transfer.result()
-    if (balance := fetch_balance(desk, 1)) != "1000100.0000":
-        pytest.fail(f"a deposit of 100 has raised the balance to {balance}")
+    assert fetch_balance(desk, 1) == "1000100.0000"
 
 
 def test_firms_stored_refusal_does_not_refuse_the_venues_transfer(cluster, desk):
@@ -342,7 +339,7 @@ def test_venues_repeat_after_a_firms_retry_applies_once_after_a_restore(cluster,
 
 
 def test_venues_repeat_applies_once_after_the_account_has_changed_its_firm(cluster, desk, tmp_path):
-    for index in range(40):  # More than one search's page.
+    for index in range(70):  # More than one slice of the sequencer's search.
         assert post_action(cluster.nodes["admin-0"], "firm create", {"name": f"F{index}"})[0] == 200
     operator = create_firm_operator(desk)
     command = "account deposit 1 100 --request-id wire-1"

@@ -11,9 +11,10 @@ from support.feed import fetch_feeds
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session, send_login
 from support.stored_data import (
-    check_stored_state, check_trades, extract_cluster, load_expected_state,
+    SECRET_ACTIONS, check_stored_state, check_trades, extract_cluster, load_expected_state,
 )
 from support.waiting import wait_for_value, wait_until
+from test_rolling_upgrade import wait_for_activation
 
 
 @pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda", "1d88627", "4b5ebc73"])
@@ -153,6 +154,15 @@ def test_stored_request_id_returns_its_outcome_but_no_password(stored_cluster):
     reply = desk.fetch_json("login create north 1001 3 --request-id", record["request_id"])
     assert (reply["duplicate"], reply["sequence"]) == (True, record["sequence"])
     assert reply["password"] is None
+
+
+@pytest.mark.parametrize("release, archive_name", [("4b5ebc73", "secret_actions.tar.xz")])
+def test_repeat_returns_no_secret_whose_first_caller_is_unknown(stored_cluster):
+    wait_for_activation(stored_cluster, 4)
+    operator = RiskDesk(stored_cluster).create_operator("bob", "admin")
+    for action, secret_key in 2 * SECRET_ACTIONS:
+        reply = operator.fetch_json(action)
+        assert reply["duplicate"] and reply[secret_key] is None
 
 
 def test_engine_is_added_to_a_stored_cluster(stored_cluster):

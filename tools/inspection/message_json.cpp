@@ -229,12 +229,17 @@ Json describe_fields(const AdminRequest& request) {
 }
 
 Json describe_fields(const OrderedAdminRequest& ordered) {
+  if (ordered.request.is_repeat_only && ordered.request.request_id == RequestId{}) {
+    return {{"type", "control_announcement"}};
+  }
   return describe_fields(ordered.request);
 }
 
-Json describe_fields(const ActionTimeRequest& request) {
-  return {{"type", request.is_urgent ? "control_announcement" : "action_time"}};
+Json describe_fields(const TransferRequest& transfer) {
+  return describe_fields(transfer.to_request());
 }
+
+Json describe_fields(const ActionTimeRequest& /*request*/) { return {{"type", "action_time"}}; }
 
 Json describe_fields(const AuditRowPart& part) {
   return {{"type", "audit_row_part"}, {"request_key", format_request_key(part.key.request_id)}};

@@ -82,45 +82,34 @@ ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
   return false;
 }
 
-/// Returns false if the account service does not answer in time.
-bool is_foreign_account(AccountId account_id, FirmId firm_id, ClusterReader& reader) {
-  const auto snapshot =
-      read_with_timeout(reader, [&] { return reader.fetch_ledger(account_id, Sequence{}); });
-  return snapshot ? snapshot->ledger.firm_id != firm_id
-                  : snapshot.error().kind.http_status == kUnknownAccount.http_status;
-}
-
-/// Returns whether `values` lacks a subject of the firm of `caller`. It has no read barrier,
-/// which would wait for an import, so the result can be stale and must not refuse the action.
-bool lacks_own_subject(const Endpoint& endpoint, const ApiResult<Json>& values,
-                       const Caller& caller, ClusterAccess& cluster, ClusterReader& reader) {
-  const auto arguments = values.and_then(
-      [&](const Json& object) { return Arguments::parse(endpoint.parameters, object); });
-  if (!arguments) {
-    return true;
-  }
-  // The first parameter of each control that a firm's operator may issue is its subject.
+/// Returns an event on the subject of a firm's control, which is its first parameter.
+StreamEvent make_subject_event(const Endpoint& endpoint, const Arguments& arguments) {
   const Parameter& subject = endpoint.parameters.front();
   if (std::holds_alternative<FirmName>(subject.prototype)) {
-    return arguments->find_value<FirmName>(subject.name) != caller.firm_name;
+    const Firm firm{.name = arguments.get_value<FirmName>(subject.name)};
+    return make_event(EventType::kFirmChanged, kNoAccount, FirmChange{firm, FirmAction::kSuspend});
   }
-  std::optional<AccountId> account_id = arguments->find_value<AccountId>("account_id");
-  if (const auto username = arguments->find_value<Username>("username")) {
-    std::ignore = cluster.visit_reference_data(reader, Sequence{}, [&](const ReferenceData& data) {
-      account_id = find_first_account(data, *username);
-    });
+  if (std::holds_alternative<Username>(subject.prototype)) {
+    return make_event(EventType::kCredentialChanged, kNoAccount,
+                      Credential{arguments.get_value<Username>(subject.name)});
   }
-  return !account_id || is_foreign_account(*account_id, caller.firm_id, reader);
+  return {.account_id = arguments.get_value<AccountId>(subject.name),
+          .type = EventType::kLimitsChanged};
 }
 
-/// A control can first wait for reads, which an import delays. The sequencer stops trading
-/// meanwhile only if it knows of the control.
-bool needs_announcement(const Endpoint& endpoint, const ValueReader& read_values,
-                        const Caller& caller, ClusterAccess& cluster, ClusterReader& reader) {
-  // A kill switch must not wait for an account service.
-  return endpoint.is_urgent() && check_permission(endpoint, caller) &&
-         (!caller.has_firm() || endpoint.is_kill_switch() ||
-          !lacks_own_subject(endpoint, read_values(), caller, cluster, reader));
+/// A control other than a kill can first wait for reads, which an import delays. The sequencer
+/// stops trading meanwhile only if it knows of the control.
+void announce_control(const Endpoint& endpoint, const ValueReader& read_values,
+                      const Caller& caller, ClusterAccess& cluster) {
+  if (!endpoint.is_urgent() || endpoint.is_kill_switch() || !check_permission(endpoint, caller)) {
+    return;
+  }
+  const auto arguments = read_values().and_then(
+      [&](const Json& values) { return Arguments::parse(endpoint.parameters, values); });
+  if (arguments) {
+    cluster.announce_urgent_action(
+        caller.id, caller.has_firm() ? make_subject_event(endpoint, *arguments) : StreamEvent{});
+  }
 }
 
 }  // namespace
@@ -134,9 +123,7 @@ bool is_issued_token(const Deployment& deployment, std::string_view token) {
 ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRequest& request,
                                       const ValueReader& read_values, ClusterAccess& cluster) {
   if (is_admin_token(cluster.get_initial_deployment(), request.token)) {
-    if (endpoint.is_urgent()) {
-      cluster.announce_urgent_action();
-    }
+    announce_control(endpoint, read_values, Caller{}, cluster);
     return Caller{};
   }
   std::optional<Caller> caller;
@@ -148,8 +135,8 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
   const auto reader = cluster.acquire_reader();
   KESTREL_RETURN_IF_ERROR(reader);
   KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
-  if (caller && needs_announcement(endpoint, read_values, *caller, cluster, **reader)) {
-    cluster.announce_urgent_action();
+  if (caller) {
+    announce_control(endpoint, read_values, *caller, cluster);
   }
   // `action time` precedes each control and reveals only a clock, so it does not wait for an
   // import.

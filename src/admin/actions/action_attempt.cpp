@@ -22,6 +22,12 @@ bool has_credentials(std::span<const AdminRequest> batch) {
   });
 }
 
+/// Excludes the deposit without an account of submit_new_password.
+bool has_transfer(std::span<const AdminRequest> batch) {
+  return !batch.empty() && is_transfer(batch.front().event) &&
+         batch.front().event.account_id != kNoAccount;
+}
+
 }  // namespace
 
 ApiResult<Json> ActionAttempt::poll_result() {
@@ -82,11 +88,11 @@ bool ActionAttempt::prepare_submission() {
 }
 
 // Without a lost transfer's audit row, the venue repeats it under its own id. A firm may learn that
-// outcome only for its own account.
+// outcome only for its own account. Under rule version 4 the sequencer does this, in one step.
 ApiResult<> ActionAttempt::select_venue_key() {
-  if (call_->get_cluster().get_genesis().generation == 0 || submission_.batch.empty() ||
-      !is_transfer(submission_.batch.front().event) ||
-      submission_.batch.front().event.account_id == kNoAccount) {  // See submit_new_password.
+  if (const ClusterAccess& cluster = call_->get_cluster();
+      cluster.get_rule_version() >= RuleVersion::kRelease041 ||
+      cluster.get_genesis().generation == 0 || !has_transfer(submission_.batch)) {
     return {};
   }
   if (const Caller& caller = call_->get_caller(); caller.has_firm()) {
@@ -107,8 +113,7 @@ ApiResult<> ActionAttempt::select_venue_key() {
 // Only a transfer waits for the audit record: it moves money if it applies twice, and is no
 // control.
 bool ActionAttempt::check_lost_requests() {
-  if (call_->get_caller().has_firm() || submission_.batch.empty() ||
-      !is_transfer(submission_.batch.front().event) ||
+  if (call_->get_caller().has_firm() || !has_transfer(submission_.batch) ||
       call_->get_cluster().get_lost_requests().check_is_current(start_time_)) {
     record_attempt();
   } else if (has_timed_out()) {
@@ -136,7 +141,7 @@ void ActionAttempt::record_attempt() {
   // have repeated one under the firm's key. A venue's transfer then asks for that outcome first.
   if (venue_key_ && venue_key_->id == key_.id) {
     venue_key_.reset();
-    const ApiResult<std::string> firm_name = find_transfer_firm(*call_, submission_.batch);
+    const ApiResult<std::string> firm_name = fetch_account_firm(*call_);
     std::ignore = call_->take_submission();  // Releases the reader.
     if (!firm_name) {
       result_ = tl::unexpected{firm_name.error()};
@@ -147,6 +152,7 @@ void ActionAttempt::record_attempt() {
       venue_key_->is_repeat_only = true;
     }
   }
+  key_.transfer_id_text = has_transfer(submission_.batch) ? request_id : "";
   key_.is_urgent = endpoint_.is_urgent();
   key_.issue_time = issue_time_->time;
   key_.uncertainty_ms = issue_time_->uncertainty_ms;
@@ -204,8 +210,7 @@ bool ActionAttempt::check_standby_is_current() {
 }
 
 bool ActionAttempt::check_secret_claim() {
-  if (const std::optional<bool> is_owner = secret_claim_->poll_ownership()) {
-    may_return_secret_ = *is_owner;
+  if (secret_claim_->poll_decision()) {
     begin_submission();
   } else if (has_timed_out()) {
     result_ = tl::unexpected{call_->get_cluster().describe_timeout(key_.id)};
@@ -234,11 +239,7 @@ bool ActionAttempt::check_reply() {
   if (reply && reply->status == RequestStatus::kOk) {
     (*result_)["sequence"] = reply->sequence;
     (*result_)["duplicate"] = reply->refused_index != key_.attempt_id;
-    // A recovery from the trade journal keeps an action, but not its claim.
-    if (reply->sequence != Sequence{} &&
-        get_generation(reply->sequence) != call_->get_cluster().get_genesis().generation) {
-      may_return_secret_ = false;
-    }
+    may_return_secret_ = secret_claim_ && secret_claim_->covers_action(reply->sequence);
   } else if (reply && reply->status == RequestStatus::kRequestIdConflict &&
              submission_.has_next_variant) {
     run_handler();

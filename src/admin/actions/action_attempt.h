@@ -83,7 +83,8 @@ class ActionAttempt {
   std::optional<IssueTimeQuery> issue_time_query_;
   ApiResult<IssueTime> issue_time_ = IssueTime{.time = LogTime::max()};
   RequestKey key_;
-  /// Set while a transfer first asks for the outcome of the firm's or the venue's equal one.
+  /// Before rule version 4, set while a transfer first asks for the outcome of the firm's or the
+  /// venue's equal one.
   std::optional<RequestKey> venue_key_;
   Submission submission_;
   std::optional<SecretClaim> secret_claim_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 
 #include "admin/api/call.h"
@@ -9,10 +8,8 @@
 
 namespace kestrel::admin {
 
-/// Returns the name of the firm under whose key the call's transfer `batch` may have applied, or
-/// "". Before rule version 4, that is the current firm of its account.
-[[nodiscard]] ApiResult<std::string> find_transfer_firm(Call& call,
-                                                        std::span<const AdminRequest> batch);
+/// Returns the name of the firm of the call's account, or "" if the account does not exist.
+[[nodiscard]] ApiResult<std::string> fetch_account_firm(Call& call);
 
 /// Returns kAllFirms unless this node knows the firm `name`. It does not wait, so a kill can use
 /// it.

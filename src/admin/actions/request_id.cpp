@@ -5,16 +5,15 @@
 #include <sodium.h>
 #include <xxhash.h>
 
-#include <array>
 #include <chrono>
 #include <memory>
 #include <regex>
 #include <span>
 
 #include "admin/event_json.h"
-#include "core/bytes.h"
 #include "core/completed_request.h"
 #include "core/password.h"
+#include "stream/request_key.h"
 
 namespace kestrel::admin {
 namespace {
@@ -53,15 +52,10 @@ bool has_random_form(std::string request_id) {
 }
 
 RequestKey make_request_key(std::string_view request_id, std::string_view firm_name) {
-  // No request id has this separator, which is not UTF-8.
-  const std::string text =
-      fmt::format("{}{}{}", firm_name, firm_name.empty() ? "" : "\xff", request_id);
-  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
-                     text.size(), nullptr, 0);
+  const RequestIdHash hash = hash_request_id(request_id, firm_name);
   const Date date = parse_date(request_id);
-  return {RequestId{XXH3_64bits(text.data(), text.size())},
-          load_value<std::uint64_t>(to_bytes(hash)),
+  return {hash.request_id,
+          hash.request_id_high,
           date,
           to_underlying(date) + kRequestLifetimeDays >= to_underlying(get_date(read_clocks().wall)),
           1 + randombytes_uniform(UINT32_MAX),

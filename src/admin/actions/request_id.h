@@ -25,6 +25,7 @@ struct RequestKey {
   bool is_repeat_only = false;          // See AdminRequest.
   bool is_urgent = false;               // See OrderedAdminRequest.
   FirmId repeated_firm_id = kAllFirms;  // Likewise.
+  std::string transfer_id_text;         // If not empty, the request is sent as a TransferRequest.
 
   [[nodiscard]] AuditRowKey get_row_key() const { return {id, id_high, attempt_id}; }
 };
@@ -39,8 +40,7 @@ struct RequestKey {
 /// as a generated id and a UUID do. A name, a counter or a time does not.
 [[nodiscard]] bool has_random_form(std::string request_id);
 
-/// Each call gives another `attempt_id`. The ids of a firm's operators have their own namespace,
-/// so that a conflict reveals no other firm's id.
+/// Each call gives another `attempt_id`. `firm_name` is as for hash_request_id.
 [[nodiscard]] RequestKey make_request_key(std::string_view request_id,
                                           std::string_view firm_name = {});
 

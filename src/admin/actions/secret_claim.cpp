@@ -13,20 +13,29 @@ SecretClaim::SecretClaim(const Call& call, std::string_view subject)
       key_{make_request_key(call.get_value<std::string>("request_id"),
                             fmt::format("secret {}", subject))},
       request_{.operator_id = call.get_caller().id,
-               .event = make_event(EventType::kLimitsChanged, kNoAccount,
-                                   call.get_caller().token_hash)} {}
+               .event = make_secret_claim(call.get_caller().token_hash)} {}
 
-std::optional<bool> SecretClaim::poll_ownership() {
+bool SecretClaim::poll_decision() {
   const std::optional<AdminReply> reply = reply_ ? reply_->get_reply() : std::nullopt;
   if (reply && reply->status != RequestStatus::kUnavailable) {
-    return reply->status == RequestStatus::kInvalidArgument ||
-           reply->status == RequestStatus::kUnknownAccount;  // For the operator of a firm.
+    return true;
   }
   if (const MonotonicTime now = read_clocks().monotonic; (reply || !reply_) && now >= retry_time_) {
     reply_ = cluster_.submit_batch(key_, {&request_, 1}, {});
     retry_time_ = now + kRetryInterval;
   }
-  return std::nullopt;
+  return false;
+}
+
+// A claim that follows its action is that of a repeat: the action is of release 0.4.0, or a
+// recovery from the trade journal has kept it without its claim. Before rule version 4 a claim has
+// no sequence, so only the second case is known.
+bool SecretClaim::covers_action(Sequence sequence) const {
+  const AdminReply reply = *reply_->get_reply();
+  const bool is_own = reply.status == RequestStatus::kInvalidArgument ||
+                      reply.status == RequestStatus::kUnknownAccount;  // For a firm's operator.
+  return is_own && reply.sequence < sequence &&
+         get_generation(sequence) == cluster_.get_genesis().generation;
 }
 
 void remove_secrets(Json& result) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string_view>
 
 #include "admin/api/call.h"
@@ -16,8 +15,11 @@ class SecretClaim {
   /// `subject` is the username or operator name whose secret it is; it is empty for an import.
   SecretClaim(const Call& call, std::string_view subject);
 
-  /// Returns whether the claim is the caller's, or std::nullopt until the sequencer has decided.
-  [[nodiscard]] std::optional<bool> poll_ownership();
+  /// Returns whether the sequencer has decided the claim.
+  [[nodiscard]] bool poll_decision();
+  /// After the decision, returns whether the caller may get the secret of the action that has
+  /// applied at `sequence`.
+  [[nodiscard]] bool covers_action(Sequence sequence) const;
 
  private:
   ClusterAccess& cluster_;

@@ -524,28 +524,6 @@ std::map<RequestId, CompletedRequest> ClusterReader::fetch_outcomes(
   return outcomes;
 }
 
-ApiResult<std::size_t> ClusterReader::find_accepted_request(
-    std::span<const RequestIdentity> requests, Sequence min_sequence) {
-  std::size_t index = 0;
-  for (std::size_t end = 0; index == end && end < requests.size();) {
-    end = std::min(requests.size(), index + kMaxOutcomeSearchCount);
-    const OutcomeSearch search{++last_tag_};
-    const auto poll = make_retrying_poll([&](MonotonicTime) {
-      send_to_sequencers(kOutcomeSearchKind, to_bytes(search),
-                         std::as_bytes(requests.subspan(index, end - index)));
-    });
-    const auto on_reply = [&](Datagram datagram, MonotonicTime) {
-      const auto reply = consume_value<OutcomeSearchReply>(datagram.payload);
-      if (reply && reply->tag == search.tag && reply->last_sequence >= min_sequence) {
-        index += reply->index;
-        progress_ = Progress::kComplete;
-      }
-    };
-    KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, kOutcomeSearchReplyKind, on_reply));
-  }
-  return index;
-}
-
 void ClusterReader::send_to_sequencers(MessageKind kind, Bytes request, Bytes body) {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     endpoint_->send(make_sequencer_node(index), kind, request, body);

@@ -11,7 +11,7 @@
 #include "stream/client/reference_loader.h"
 #include "wire/engine_progress.h"
 #include "wire/exposure_messages.h"
-#include "wire/outcome_messages.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::admin {
 
@@ -106,10 +106,6 @@ class ClusterReader {
   /// Returns the final outcomes that the sequencer reports within a short time.
   [[nodiscard]] std::map<RequestId, CompletedRequest> fetch_outcomes(
       std::span<const OutcomeRequest> requests);
-  /// Returns the index of the first of `requests` that the sequencer has accepted as of at least
-  /// `min_sequence`, or their count. Requires rule version 4.
-  [[nodiscard]] ApiResult<std::size_t> find_accepted_request(
-      std::span<const RequestIdentity> requests, Sequence min_sequence);
 
  private:
   /// Each engine answers at its own time.

@@ -34,6 +34,12 @@ SITE_ACTIONS = [
     (None, "instrument halt SYM003 --request-id halt"),
     (None, "market set-rules --market-collar-bps 300 --request-id rules"),
 ]
+# The actions of secret_actions.tar.xz, each with the key of the secret in its result.
+SECRET_ACTIONS = [
+    (f"login create PAIR 3 --request-id {32 * 'a'}", "password"),
+    (f"login reset-password U00001 --request-id {32 * 'b'}", "password"),
+    (f"operator create carol --role admin --request-id {32 * 'c'}", "token"),
+]
 
 
 def assign_unique_addresses(*config_paths):

@@ -128,34 +128,33 @@ TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
       return entry.second->host->get_replica().is_blocked();
     });
   };
-  const auto set_long_commands = [&](bool is_long) {
+  const auto set_services = [&](bool CountingService::* flag, bool value) {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      network_.replicas.at(get_replica(kSequencer, index))->service.has_long_commands = is_long;
+      network_.replicas.at(get_replica(kSequencer, index))->service.*flag = value;
     }
   };
-  const auto check_control = [&](const auto& control) {
-    set_long_commands(true);
-    for (int count = 0; count < 2; ++count) {
-      admin.channel->send_message(
-          OrderedAdminRequest{.request = {.event = {.type = EventType::kDeposit}}});
-      admin.channel->send_message(ActionTimeRequest{});
-      network_.run_for(700ms);
-    }
-    EXPECT_EQ(count_blocked_replicas(), 0);
-    admin.channel->send_message(control);
-    network_.run_for(350ms);
-    EXPECT_EQ(count_blocked_replicas(), kReplicaCount);
-    set_long_commands(false);
-    network_.run_for(550ms);
-    EXPECT_EQ(count_blocked_replicas(), 0);
-  };
-  check_control(ActionTimeRequest{.is_urgent = true});
-  check_control(OrderedAdminRequest{.is_urgent = true});
-  check_control(OrderedAdminRequest{.request = {.event = {.type = EventType::kAccountKilled}}});
-
-  set_long_commands(true);
+  set_services(&CountingService::has_long_commands, true);
+  for (int count = 0; count < 2; ++count) {
+    admin.channel->send_message(OrderedAdminRequest{});
+    admin.channel->send_message(ActionTimeRequest{});
+    network_.run_for(700ms);
+  }
+  EXPECT_EQ(count_blocked_replicas(), 0);
+  set_services(&CountingService::has_urgent_messages, true);
   admin.channel->send_message(OrderedAdminRequest{});
-  admin.channel->send_message(ActionTimeRequest{.is_urgent = true});
+  for (const Duration duration : {350ms, 3000ms}) {
+    network_.run_for(duration);
+    EXPECT_EQ(count_blocked_replicas(), kReplicaCount);
+  }
+  set_services(&CountingService::has_long_commands, false);
+  network_.run_for(450ms);
+  EXPECT_EQ(count_blocked_replicas(), kReplicaCount) << "an announced control has yet to arrive";
+  network_.run_for(100ms);
+  EXPECT_EQ(count_blocked_replicas(), 0);
+
+  set_services(&CountingService::has_long_commands, true);
+  admin.channel->send_message(OrderedAdminRequest{});
+  admin.channel->send_message(OrderedAdminRequest{});
   network_.run_for(350ms);
   EXPECT_EQ(count_blocked_replicas(), kReplicaCount) << "the two share an entry";
 }

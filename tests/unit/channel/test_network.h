@@ -30,6 +30,7 @@ class CountingService final : public Service {
   void set_rule_version(RuleVersion /*version*/) override {}
   /// Accepts every message but a DayReply.
   const MessageSizes& get_accepted_sizes(Role sender, Role receiver) const override;
+  bool has_urgent_message(Bytes /*messages*/) const override { return has_urgent_messages; }
   bool has_unfinished_command() const override { return has_long_commands; }
   void on_peer_silent(NodeId /*peer*/) override { ++silence_count; }
   void on_channel_closed(NodeId /*peer*/) override { ++close_count; }
@@ -39,6 +40,7 @@ class CountingService final : public Service {
   std::uint64_t request_count = 0;
   ByteBuffer group_messages;
   bool has_long_commands = false;  // None finishes while this is set.
+  bool has_urgent_messages = false;
   int silence_count = 0;
   int close_count = 0;
 

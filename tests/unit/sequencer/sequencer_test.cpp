@@ -7,6 +7,7 @@
 
 #include "channel/service_machine.h"
 #include "core/checkpoint_section.h"
+#include "stream/request_key.h"
 #include "support/service_harness.h"
 
 namespace kestrel {
@@ -1080,6 +1081,103 @@ TEST_F(OperatorTest, FirmsOperatorLosesAnAccountThatLeavesAndNeverHasTheMarket) 
   EXPECT_EQ(submit_event(operator_id, deposit_), RequestStatus::kUnknownAccount);
   EXPECT_EQ(submit_event(operator_id, make_market_change(MarketPhase::kClosing)),
             RequestStatus::kVenueOnly);
+}
+
+TEST_F(OperatorTest, OnlyAControlThatItsOperatorMayIssueIsUrgent) {
+  const auto is_urgent = [&](const auto& message) {
+    return sequencer_->has_urgent_message(to_bytes(message));
+  };
+  const OperatorId operator_id = create_operator("anna", kDefaultFirm);
+  const StreamEvent kill{.account_id = kAccount, .type = EventType::kAccountKilled};
+  const StreamEvent limits{.account_id = kAccount, .type = EventType::kLimitsChanged};
+  const auto count_urgent_controls = [&](OperatorId id) {
+    const OrderedAdminRequest limit_request{.is_urgent = true,
+                                            .request = {.operator_id = id, .event = limits}};
+    return std::ranges::count_if(
+        std::array{OrderedAdminRequest{.request = {.operator_id = id, .event = kill}},
+                   limit_request, make_control_announcement(id, limits)},
+        is_urgent);
+  };
+  EXPECT_FALSE(is_urgent(ActionTimeRequest{}));
+  EXPECT_FALSE(is_urgent(OrderedAdminRequest{.request = {.event = deposit_}}));
+  EXPECT_EQ(count_urgent_controls(operator_id), 3);
+
+  const FirmName name = *pad_text<FirmName>("OTHER");
+  submit_event({}, make_event(EventType::kFirmChanged, kNoAccount, FirmChange{{.name = name}}));
+  submit_event({}, make_event(EventType::kFirmAssigned, kAccount, FirmAssignment{name}));
+  EXPECT_EQ(count_urgent_controls(operator_id), 0);
+
+  const OperatorId venue_id = create_operator("boris");
+  auto revocation = events_.back().get_body<Operator>();
+  EXPECT_EQ(count_urgent_controls(venue_id), 3);
+  revocation.is_revoked = true;
+  submit_event({}, make_event(EventType::kOperatorChanged, kNoAccount, revocation));
+  EXPECT_EQ(count_urgent_controls(venue_id), 0);
+}
+
+TEST_F(OperatorTest, AnnouncementChangesNoState) {
+  submit_event({}, deposit_);
+  const ByteBuffer state = serialize_state(*sequencer_);
+  send_message(kAdmin, make_control_announcement(
+                           {}, {.account_id = kAccount, .type = EventType::kLimitsChanged}));
+  EXPECT_EQ(serialize_state(*sequencer_), state);
+}
+
+/// In generation 1, with an operator of the default firm. The venue is the party `false`.
+class EqualTransferTest : public OperatorTest, public testing::WithParamInterface<bool> {
+ protected:
+  EqualTransferTest() {
+    harness_.genesis.generation = 1;
+    sequencer_.emplace(harness_.context, harness_.channels, sink_);
+    operator_id_ = create_operator("anna", kDefaultFirm);
+    acquire_account(kGatewayA);
+  }
+
+  AdminRequest make_request(bool is_of_firm, EventType type) const {
+    const RequestIdHash key = hash_request_id("wire-1", is_of_firm ? "default" : "");
+    return {.request_id = key.request_id,
+            .operator_id = is_of_firm ? operator_id_ : OperatorId{},
+            .event = make_event(type, kAccount, Transfer{.amount = Money{5}}),
+            .request_id_high = key.request_id_high};
+  }
+
+  void send_transfer_of(bool is_of_firm, EventType type) {
+    send_message(kAdmin, TransferRequest::from_request(make_request(is_of_firm, type), "wire-1"));
+  }
+
+  OperatorId operator_id_{};
+};
+
+INSTANTIATE_TEST_SUITE_P(FirstParty, EqualTransferTest, testing::Bool());
+
+TEST_P(EqualTransferTest, SecondPartyWaitsForAPendingWithdrawalAndGetsItsOutcome) {
+  send_transfer_of(GetParam(), EventType::kWithdrawal);
+  const WithdrawalDecision decision = take_withdrawal(kGatewayA);
+  send_transfer_of(!GetParam(), EventType::kWithdrawal);
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnavailable);
+  EXPECT_TRUE(harness_.take_messages<WithdrawalRequest>(kGatewayA).empty());
+  send_message(kGatewayA, decision);
+  const Sequence sequence = take_reply().sequence;
+
+  send_transfer_of(!GetParam(), EventType::kWithdrawal);
+  const AdminReply reply = take_reply();
+  EXPECT_TRUE(reply.is_duplicate && reply.status == RequestStatus::kOk);
+  EXPECT_EQ(reply.sequence, sequence);
+  EXPECT_EQ(reply.request_id, make_request(!GetParam(), EventType::kWithdrawal).request_id);
+  EXPECT_EQ(get_ledger().balance, Money{995});
+}
+
+TEST_P(EqualTransferTest, TransferOfBeforeTheActivationAppliesOnceAlsoIfItArrivesAfterIt) {
+  sequencer_->set_rule_version(RuleVersion::kRelease040);
+  apply_messages(kAdmin, to_bytes(make_request(GetParam(), EventType::kDeposit)));
+  sequencer_->set_rule_version(RuleVersion::kRelease041);
+  send_message(kAdmin, make_request(!GetParam(), EventType::kDeposit));
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnavailable);
+  for (const bool is_of_firm : {false, true}) {
+    send_transfer_of(is_of_firm, EventType::kDeposit);
+    EXPECT_TRUE(take_reply().is_duplicate);
+  }
+  EXPECT_EQ(get_ledger().balance, Money{1'005});
 }
 
 TEST_F(OperatorTest, RetryByAnotherOperatorIsADuplicate) {
