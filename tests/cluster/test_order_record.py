@@ -174,6 +174,15 @@ def test_export_has_each_event_of_its_day_and_firm(cluster, desk, tmp_path):
         assert text in desk.run_command(f"orders export {options}", expected_exit_code=1).stderr
 
 
+def test_export_of_an_earlier_day_continues_at_the_cursor_of_eight_engines(start_exchange):
+    cluster = start_exchange(options=["--engines", 8])
+    desk, session = RiskDesk(cluster), open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    session.generate_trade_reports(20 * BATCH_MATCH_COUNT)  # A page has 16,384 rows at most.
+    desk.end_day()
+    desk.start_day()
+    check_complete_export(desk.export_orders("--day-number", 1), session)
+
+
 def test_follower_gets_each_event_once_through_failovers_until_the_next_day(cluster, desk):
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
     with desk.start_command("orders export --follow") as follower:

@@ -4,6 +4,13 @@
 #include "admin/queries/trade_formatter.h"
 
 namespace kestrel::admin {
+namespace {
+
+/// A cursor has three numbers, and four for each engine.
+constexpr std::size_t kMaxOrderCursorSize =
+    (3 + 4 * kMaxEngineCount) * std::size("18446744073709551615");
+
+}  // namespace
 
 std::vector<Endpoint> make_order_endpoints() {
   using enum EndpointKind;
@@ -40,7 +47,10 @@ std::vector<Endpoint> make_order_endpoints() {
         make_flag("follow", "Wait for new events until the next day starts"),
         make_flag("allow_gaps", "Write a row `gap` where the record lacks events, and continue"),
         {"generation", std::uint32_t{}, "Read the archive of this earlier generation"},
-        {"cursor", std::string{}, "Continue at this Kestrel-Cursor"}}},
+        {.name = "cursor",
+         .prototype = std::string{},
+         .help = "Continue at this Kestrel-Cursor",
+         .max_size = kMaxOrderCursorSize}}},
       {"coverage", "Show the order record's size and gaps", kQuery, kViewVenue,
        show_record_coverage},
       {"archive",
