@@ -15,3 +15,6 @@ Test: `test_delayed_takeover_with_a_lower_number_leaves_a_later_client_its_accou
 
 Cost: 68 bytes in the sequencer's checkpoint for an account that has such a run. A login that is delayed past five later clients, four of which
 failed over, still counts as a new takeover. So does one whose client never had the account by a later login: nothing tells it from a slow takeover.
+
+The audit's rule `login_is_refused_only_with_cause` still knew only the last holder, and a model tester's run reported the new refusal as a violation.
+It now accepts a higher number of the same run in any earlier login that may have had the account.

@@ -65,13 +65,16 @@ def check_refusal(history: History, account: Account, view: View) -> None:
     granted_views = [other for other in account.views
                      if other.grant and other.login.accept_index < view.start_index]
     end_index = min(view.login.accept_index, view.login.end_index)
-    holders = [other for other in account.views if other is not view
-               and other.start_index < end_index
-               and all(other is last or may_follow(other, last) for last in granted_views[-1:])]
+    earlier_views = [other for other in account.views
+                     if other is not view and other.start_index < end_index]
+    holders = [other for other in earlier_views
+               if all(other is last or may_follow(other, last) for last in granted_views[-1:])]
     history.coverage["reconnects_refused" if view.login.is_reconnect else "takeovers_refused"] += 1
-    history.check_rule("login_is_refused_only_with_cause", any(
-        is_older_login(view, holder) or is_foreign_reconnect(view, holder) for holder in holders),
-        start_index=view.start_index)
+    # The sequencer also keeps the numbers of the runs that had the account before its holder.
+    is_abandoned = any(is_older_login(view, other) for other in earlier_views
+                       if other.grant or other.login.accept_index == NEVER)
+    history.check_rule("login_is_refused_only_with_cause", is_abandoned or any(
+        is_foreign_reconnect(view, holder) for holder in holders), start_index=view.start_index)
 
 
 def check_early_orders(history: History, account: Account) -> None:
