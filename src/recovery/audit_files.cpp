@@ -52,9 +52,12 @@ class FileCopy {
       : path_{path}, stream_{path, std::ios::binary}, checksums_{path} {}
 
   [[nodiscard]] const fs::path& get_path() const { return path_; }
-  [[nodiscard]] bool is_intact_line(std::uint64_t offset, std::string_view line) const {
+  [[nodiscard]] bool has_intact_record(std::uint64_t offset, std::string_view line) const {
     return admin::AuditStore::is_valid_line(line) &&
            (offset >= checksums_.get_covered_size() || !checksums_.is_changed_line(line));
+  }
+  [[nodiscard]] bool is_intact_line(std::uint64_t offset, std::string_view line) const {
+    return has_intact_record(offset, line) && !admin::AuditStore::is_displaced_line(line, offset);
   }
 
   /// Returns std::nullopt if no whole line starts at `offset`. A failed read gives an empty line.
@@ -177,10 +180,14 @@ Result<SalvagedFile> copy_intact_lines(const fs::path& source, const fs::path& d
   std::ifstream input{source, std::ios::binary};
   std::ofstream output{destination, std::ios::binary};
   SalvagedFile file;
+  std::uint64_t output_size = 0;
   for (std::string line; std::getline(input, line) && !input.eof(); file.size += line.size() + 1) {
-    if (copy.is_intact_line(file.size, line)) {
-      output << line << '\n';
-    } else if (!file.first_corrupt_offset) {
+    if (copy.has_intact_record(file.size, line)) {
+      const std::string relocated_line = admin::AuditStore::relocate_line(line, output_size);
+      output << relocated_line << '\n';
+      output_size += relocated_line.size() + 1;
+    }
+    if (!file.first_corrupt_offset && !copy.is_intact_line(file.size, line)) {
       file.first_corrupt_offset = file.size;
     }
   }

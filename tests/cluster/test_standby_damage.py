@@ -13,7 +13,7 @@ import threading
 
 import pytest
 
-from support.cluster import KESTREL, REPOSITORY_DIRECTORY, run_kestrel
+from support.cluster import KESTREL, REPOSITORY_DIRECTORY, Cluster, run_kestrel
 from support.hosts import draw_loopback_network
 from support.recovery import SMALL_JOURNALS, corrupt_file, trade_and_wait
 from support.risk_desk import RiskDesk
@@ -124,6 +124,32 @@ def test_promotion_keeps_or_states_or_refuses_after_damage_to_any_file(stopped_s
         else:
             assert result.returncode == 1 and name.parts[0] != "audit", (name, result.stderr)
         shutil.rmtree(tmp_path / "damaged")
+
+
+@pytest.mark.parametrize("damaged_line", [b"corrupt\n", b""], ids=["corrupt", "removed"])
+def test_promotion_lists_the_audit_rows_after_a_damaged_line(start_with_standby, watch_directory,
+                                                             tmp_path, damaged_line):
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    desk = RiskDesk(cluster)
+    standby.start_process()
+    for _ in range(3):
+        desk.run_command("account withdraw 1 1")
+    standby.wait_until_current()
+    records = desk.fetch_audit_records()
+    cluster.run_command("down", "--force")
+    standby.kill_process()
+    path = max(standby.directory.glob("audit/*.jsonl"), key=lambda path: path.stat().st_size)
+    lines = path.read_bytes().splitlines(keepends=True)
+    # The later line with this attempt's outcome supersedes it, so that no row is lost.
+    lines[next(index for index, line in enumerate(lines) if b"withdraw" in line)] = damaged_line
+    path.write_bytes(b"".join(lines))
+    promotion = Promotion(standby, tmp_path / "damaged")
+    assert f"the audit file {path.name} has a corrupt line" in promotion.run_command().stderr
+    assert promotion.run_command(ACCEPT_OPTION).returncode == 0
+    watch_directory(promotion.directory)
+    promoted_cluster = Cluster(promotion.directory)
+    promoted_cluster.start_nodes()
+    assert RiskDesk(promoted_cluster).fetch_audit_records() == records
 
 
 def test_promotion_is_equal_or_refused_after_any_failed_read_of_the_log(stopped_standby,

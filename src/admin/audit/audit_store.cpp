@@ -36,12 +36,13 @@ bool has_valid_end(std::string_view line) {
          is_legacy_line(line);
 }
 
-/// Returns whether `line` states another offset than `offset`. It has a valid end, and no newline.
-bool is_displaced_line(std::string_view line, std::uint64_t offset) {
+/// Returns the digits of the offset that `line` states, within `line`. It has a valid end.
+std::optional<std::string_view> find_stated_offset(std::string_view line) {
   line = line.substr(0, line.rfind(R"(,"checksum":)"));
   const std::size_t value_index = line.find_last_not_of("0123456789") + 1;
-  return line.substr(0, value_index).ends_with(kOffsetPrefix) &&
-         parse_unsigned(line.substr(value_index)) != offset;
+  return line.substr(0, value_index).ends_with(kOffsetPrefix)
+             ? std::optional{line.substr(value_index)}
+             : std::nullopt;
 }
 
 /// Returns the size of the whole lines at the start of `text` that `accepts_line`.
@@ -121,6 +122,21 @@ bool matches_filter(const Json& record, const Json& filter) {
 bool AuditStore::is_valid_line(std::string_view line) {
   line.remove_suffix(line.ends_with('\n') ? 1 : 0);
   return has_valid_end(line) && Json::accept(line);
+}
+
+bool AuditStore::is_displaced_line(std::string_view line, std::uint64_t offset) {
+  const auto digits = find_stated_offset(line);
+  return digits && parse_unsigned(*digits) != offset;
+}
+
+std::string AuditStore::relocate_line(std::string_view line, std::uint64_t offset) {
+  const auto digits = find_stated_offset(line);
+  if (!digits) {
+    return std::string{line};
+  }
+  const std::string prefix =
+      fmt::format("{}{}", line.substr(0, digits->data() - line.data()), offset);
+  return prefix + format_checksum(prefix);
 }
 
 Result<std::unique_ptr<AuditStore>> AuditStore::open(const std::filesystem::path& directory,

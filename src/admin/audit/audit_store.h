@@ -28,6 +28,10 @@ class AuditStore {
 
   /// Returns whether `line`, with or without its newline, is an intact record of a known version.
   [[nodiscard]] static bool is_valid_line(std::string_view line);
+  /// Returns whether the valid `line`, without its newline, states another offset than `offset`.
+  [[nodiscard]] static bool is_displaced_line(std::string_view line, std::uint64_t offset);
+  /// Returns the valid `line`, without its newline, as it must be written at `offset`.
+  [[nodiscard]] static std::string relocate_line(std::string_view line, std::uint64_t offset);
 
   /// Creates `directory` if necessary, and removes any torn last line.
   [[nodiscard]] static Result<std::unique_ptr<AuditStore>> open(
