@@ -14,6 +14,7 @@ constexpr Duration kMaxEndAge = 500ms;
 /// No feed reaches it, so the reply is a heartbeat.
 constexpr std::uint64_t kEndRequestNumber = INT64_MAX;
 constexpr Duration kGapTimeout = 1s;
+constexpr Duration kDayEndTimeout = 3s;    // For a day's last messages, once the next has started.
 constexpr Duration kSnapshotTimeout = 3s;  // Without input.
 constexpr Duration kSnapshotRetryInterval = 50ms;
 constexpr std::uint64_t kMaxRequestedCount = 32 * std::uint64_t{kMinPacketCapacity};
@@ -59,7 +60,7 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
   if (header->session != session_) {
     if ((is_reply || !options_.uses_snapshots) && !has_last_code(itch::SystemCode::kLastMessage) &&
         is_next_day(session_, header->session)) {
-      has_later_session_ = true;
+      later_session_time_ = later_session_time_.value_or(now);
       return;
     }
     start_session(header->session, now);
@@ -96,9 +97,9 @@ void FeedReceiver::on_packet(Bytes packet, bool is_reply, MonotonicTime now, Dur
 
 void FeedReceiver::start_session(const FeedSession& session, MonotonicTime now) {
   session_ = session;
-  has_later_session_ = false;
+  later_session_time_.reset();
   arrival_time_ = MonotonicTime::min();
-  next_number_ = end_number_ = 1;
+  next_number_ = end_number_ = probe_number_ = 1;
   requested_end_ = 0;
   progress_time_ = now;
   buffered_packets_.clear();
@@ -137,6 +138,7 @@ void FeedReceiver::apply_buffered_packets(MonotonicTime now) {
 /// Forgets the packets so far, so that no single bad one outlasts the snapshot.
 void FeedReceiver::require_snapshot() {
   needs_snapshot_ = true;
+  later_session_time_.reset();
   retry_time_ = {};
   arrival_time_ = MonotonicTime::min();
   next_number_ = end_number_ = 1;
@@ -149,6 +151,7 @@ void FeedReceiver::poll(MonotonicTime now) {
   has_caught_up_ = has_caught_up_ || is_current(now);
   if (options_.uses_snapshots && !needs_snapshot_ &&
       (now >= progress_time_ + (has_gap ? kGapTimeout : kSilenceTimeout) ||
+       now >= later_session_time_.value_or(now) + kDayEndTimeout ||
        (has_caught_up_ && end_number_ > next_number_ + kMaxGapSize))) {
     require_snapshot();
   }
@@ -193,7 +196,7 @@ void FeedReceiver::on_snapshot_data(Bytes bytes, MonotonicTime now) {
   download_.reset();
   transport_.close_snapshot();
   needs_snapshot_ = has_caught_up_ = false;
-  next_number_ = *first_number;
+  next_number_ = probe_number_ = *first_number;
   requested_end_ = 0;
   should_probe_ = true;
   progress_time_ = now;
@@ -234,16 +237,14 @@ void FeedReceiver::request_messages(MonotonicTime now) {
   }
   if (requested_end_ <= next_number_) {
     deadline_ = is_live(now) ? *live_time_ + kProbeDelay : hear_time_ + kPollInterval;
-    if (!has_gap && !should_probe_ && !has_later_session_ && now < deadline_) {
+    if (!has_gap && !should_probe_ && !later_session_time_ && now < deadline_) {
       return;
     }
     requested_end_ = next_number_;
     retry_time_ = now + (has_gap ? kRequestTimeout : kPollInterval);
     if (!has_gap) {
-      if (hear_time_ > live_time_.value_or(MonotonicTime{}) && !is_live(now)) {
-        send_request(kEndRequestNumber, 1);  // A busy feed has no empty reply.
-      }
-      send_request(requested_end_++, kMinPacketCapacity);
+      send_probe(now);
+      ++requested_end_;
     }
   }
   // Several requests are outstanding, each for what one reply certainly holds.
@@ -257,6 +258,20 @@ void FeedReceiver::request_messages(MonotonicTime now) {
   deadline_ = retry_time_;
 }
 
+/// Without live packets, it requests twice as many messages as followed the previous probe, so that
+/// the replies reach the end at any poll interval.
+void FeedReceiver::send_probe(MonotonicTime now) {
+  std::uint64_t count = 1;
+  if (hear_time_ > live_time_.value_or(MonotonicTime{}) && !is_live(now)) {
+    send_request(kEndRequestNumber, 1);  // A busy feed has no empty reply.
+    count = std::clamp(2 * (next_number_ - probe_number_), count, kMaxRequestedCount);
+  }
+  probe_number_ = next_number_;
+  for (std::uint64_t offset = 0; offset < count; offset += kMinPacketCapacity) {
+    send_request(next_number_ + offset, kMinPacketCapacity);
+  }
+}
+
 void FeedReceiver::send_request(std::uint64_t first_number, std::uint16_t count) {
   transport_.send_request(server_index_, to_bytes(MoldHeader{session_, first_number, count}));
 }
@@ -264,7 +279,7 @@ void FeedReceiver::send_request(std::uint64_t first_number, std::uint16_t count)
 bool FeedReceiver::is_current(MonotonicTime now) const {
   const bool has_directory = next_number_ > 1 && !has_last_code(itch::SystemCode::kFirstMessage);
   return !needs_snapshot_ && next_number_ >= end_number_ && has_directory && !should_probe_ &&
-         !has_later_session_ && now < arrival_time_ + kSilenceTimeout;
+         !later_session_time_ && now < arrival_time_ + kSilenceTimeout;
 }
 
 bool FeedReceiver::has_last_code(itch::SystemCode code) const {

@@ -83,6 +83,7 @@ class FeedReceiver {
   [[nodiscard]] bool has_last_code(itch::SystemCode code) const;
   [[nodiscard]] bool is_live(MonotonicTime now) const;
   void request_messages(MonotonicTime now);
+  void send_probe(MonotonicTime now);
   void send_request(std::uint64_t first_number, std::uint16_t count);
 
   FeedTransport& transport_;
@@ -100,13 +101,15 @@ class FeedReceiver {
   std::size_t server_index_ = 0;
   std::uint64_t requested_end_ = 0;  // 0 unless a request is outstanding.
   bool should_probe_ = true;         // The feed's end is unknown.
-  bool has_later_session_ = false;   // The end of this one must be delivered first.
+  std::uint64_t probe_number_ = 1;   // `next_number_` at the last probe.
   bool has_caught_up_ = false;       // Since the last snapshot.
   MonotonicTime deadline_;
   MonotonicTime retry_time_;                // Of the request or the snapshot.
   MonotonicTime progress_time_;             // When a gap last opened or shrank.
   MonotonicTime hear_time_;                 // Of the last packet that was not behind the book.
   std::optional<MonotonicTime> live_time_;  // Of the last one that was no reply.
+  /// When a later session became known. The end of this one is delivered first.
+  std::optional<MonotonicTime> later_session_time_;
   /// When the last packet that told the feed's end reached its socket.
   MonotonicTime arrival_time_ = MonotonicTime::min();
 };

@@ -18,6 +18,7 @@ _POLL_INTERVAL = 0.1  # Between probes while no live packet arrives.
 _MAX_END_AGE = 0.5  # Of the known end, when a reply reaches it without live packets.
 _END_REQUEST_NUMBER = 2**63 - 1  # No feed reaches it, so the reply is a heartbeat.
 _GAP_TIMEOUT = 1.0
+_DAY_END_TIMEOUT = 3.0  # For a day's last messages, once the next has started.
 _SNAPSHOT_TIMEOUT = 3.0  # Without input.
 _SNAPSHOT_RETRY_INTERVAL = 0.05
 _REPLY_CAPACITY = 26  # So many messages always fit one reply.
@@ -118,14 +119,16 @@ class FeedReceiver:
         self._should_probe = True  # The feed's end is unknown.
         self._retry_time = self._progress_time = self._hear_time = self._live_time = -math.inf
         self._arrival_time = -math.inf  # When the last packet that told the feed's end arrived.
-        self._has_later_session = False  # The end of this one must be delivered first.
+        # When a later session became known. The end of this one is delivered first.
+        self._later_session_time = math.inf
+        self._probe_number = 1  # `next_number` at the last probe.
         self._has_caught_up = False  # Since the last snapshot.
 
     def is_current(self, now: float) -> bool:
         """Return whether no message or instrument is missing, and the feed is not silent."""
         has_directory = self.next_number > 1 and self.book.system_code != "O"
         return (not self._needs_snapshot and self.next_number >= self._end_number
-                and has_directory and not self._should_probe and not self._has_later_session
+                and has_directory and self._is_end_known()
                 and now < self._arrival_time + SILENCE_TIMEOUT)
 
     def on_packet(self, packet: bytes, is_reply: bool, now: float, age: float = 0) -> None:
@@ -140,7 +143,7 @@ class FeedReceiver:
         if session != self.session:
             if ((is_reply or not self._uses_snapshots) and self.book.system_code != "C"
                     and _is_next_day(self.session, session)):
-                self._has_later_session = True
+                self._later_session_time = min(self._later_session_time, now)
                 return
             self._start_session(session, now)
         end_number = first_number + count
@@ -178,7 +181,8 @@ class FeedReceiver:
             self._start_session(download.session, now)
         self._download = None
         self._transport.close_snapshot()
-        self.book, self.next_number = download.book, first_number
+        self.book = download.book
+        self.next_number = self._probe_number = first_number
         self._needs_snapshot, self._should_probe, self._has_caught_up = False, True, False
         self._progress_time, self._requested_end = now, 0
         self._events.append(FeedReset(self.session, first_number))
@@ -199,6 +203,7 @@ class FeedReceiver:
         timeout = _GAP_TIMEOUT if self.next_number < self._end_number else SILENCE_TIMEOUT
         if self._uses_snapshots and not self._needs_snapshot and (
                 now >= self._progress_time + timeout
+                or now >= self._later_session_time + _DAY_END_TIMEOUT
                 or self._has_caught_up and self._end_number > self.next_number + _MAX_GAP_SIZE):
             self._require_snapshot()
         if not self._needs_snapshot:
@@ -211,13 +216,16 @@ class FeedReceiver:
             self._transport.open_snapshot(self._server_index, soup.encode_login_request("", ""))
         self.deadline = self._retry_time
 
+    def _is_end_known(self) -> bool:
+        return not self._should_probe and self._later_session_time == math.inf
+
     def _is_live(self, now: float) -> bool:
         return now < self._live_time + _PROBE_DELAY
 
     def _start_session(self, session: str, now: float) -> None:
-        self.session, self._has_later_session = session, False
+        self.session, self._later_session_time = session, math.inf
         self._arrival_time = -math.inf
-        self.next_number = self._end_number = 1
+        self.next_number = self._end_number = self._probe_number = 1
         self._progress_time, self._requested_end = now, 0
         self._buffered_packets.clear()
         if not self._needs_snapshot:
@@ -227,7 +235,7 @@ class FeedReceiver:
     def _require_snapshot(self) -> None:
         """Forget the packets so far, so that no single bad one outlasts the snapshot."""
         self._needs_snapshot, self._retry_time = True, -math.inf
-        self._arrival_time = -math.inf
+        self._arrival_time, self._later_session_time = -math.inf, math.inf
         self.next_number = self._end_number = 1
         self._buffered_packets.clear()
 
@@ -261,15 +269,12 @@ class FeedReceiver:
         if self._requested_end <= self.next_number:
             self.deadline = (self._live_time + _PROBE_DELAY if self._is_live(now)
                              else self._hear_time + _POLL_INTERVAL)
-            is_end_known = not self._should_probe and not self._has_later_session
-            if not has_gap and is_end_known and now < self.deadline:
+            if not has_gap and self._is_end_known() and now < self.deadline:
                 return
             self._requested_end = self.next_number
             self._retry_time = now + (_REQUEST_TIMEOUT if has_gap else _POLL_INTERVAL)
             if not has_gap:
-                if self._hear_time > self._live_time and not self._is_live(now):
-                    self._send_request(_END_REQUEST_NUMBER, 1)  # A busy feed has no empty reply.
-                self._send_request(self._requested_end, _REPLY_CAPACITY)
+                self._send_probe(now)
                 self._requested_end += 1
         # Several requests are outstanding, each for what one reply certainly holds.
         gap_end = min(self._buffered_packets, default=self._end_number)
@@ -278,6 +283,19 @@ class FeedReceiver:
             self._send_request(self._requested_end, count)
             self._requested_end += count
         self.deadline = self._retry_time
+
+    def _send_probe(self, now: float) -> None:
+        """Without live packets, request twice as many messages as followed the previous probe.
+
+        The replies then reach the end at any poll interval.
+        """
+        count = 1
+        if self._hear_time > self._live_time and not self._is_live(now):
+            self._send_request(_END_REQUEST_NUMBER, 1)  # A busy feed has no empty reply.
+            count = min(max(2 * (self.next_number - self._probe_number), 1), _MAX_REQUESTED_COUNT)
+        self._probe_number = self.next_number
+        for offset in range(0, count, _REPLY_CAPACITY):
+            self._send_request(self.next_number + offset, _REPLY_CAPACITY)
 
     def _send_request(self, first_number: int, count: int) -> None:
         self._transport.send_request(self._server_index, MOLD_HEADER.pack(

@@ -73,6 +73,23 @@ def test_reply_that_reaches_an_outdated_end_does_not_make_the_book_current(harne
     assert not harness.is_current()
 
 
+def test_slowly_polling_subscriber_requests_the_messages_of_a_whole_interval(harness):
+    harness.poll_after(2)
+    harness.send_packet(2, 28, is_reply=True)
+    assert harness.poll_after(1)[-2:] == [("request", 28, 26, 0), ("request", 54, 26, 0)]
+    for first_number, end_number in (70, 70), (28, 54), (54, 70):
+        harness.send_packet(first_number, end_number, is_reply=True)
+    assert harness.receiver.is_current(harness.now + 1)
+
+
+def test_long_end_of_a_day_ends_with_a_snapshot(harness):
+    for number in 2, 3:
+        harness.send_packet(1, 1, SECOND_DAY, is_reply=True)
+        harness.send_packet(number, number + 1, is_reply=True)
+        assert ("snapshot", 0) not in harness.poll_after(1)
+    assert harness.poll_after(1) == [("snapshot", 0)]
+
+
 def test_polling_subscriber_gets_the_end_of_a_day_before_the_next_day(harness):
     harness.send_packet(1, 1, SECOND_DAY, is_reply=True)
     harness.send_packet(2, 3, is_reply=True)

@@ -190,6 +190,27 @@ TEST_F(FeedReceiverTest, PollingSubscriberGetsTheEndOfADayBeforeTheNextDay) {
   EXPECT_FALSE(receiver_.is_current(now_));
 }
 
+TEST_F(FeedReceiverTest, SlowlyPollingSubscriberRequestsTheMessagesOfAWholeInterval) {
+  is_reply_ = true;
+  poll_after(2s);
+  send_packet(2, 28);
+  EXPECT_THAT(poll_after(1s), testing::IsSupersetOf({"request 28+26 at 0", "request 54+26 at 0"}));
+  send_packet(70, 70);
+  send_packet(28, 54);
+  send_packet(54, 70);
+  EXPECT_TRUE(receiver_.is_current(now_ + 1s));
+}
+
+TEST_F(FeedReceiverTest, LongEndOfADayEndsWithASnapshot) {
+  is_reply_ = true;
+  for (std::uint64_t number = 2; number < 4; ++number) {
+    send_packet(1, 1, 2);
+    send_packet(number, number + 1);
+    EXPECT_THAT(poll_after(1s), testing::Not(testing::Contains("snapshot at 0")));
+  }
+  EXPECT_THAT(poll_after(1s), ElementsAre("snapshot at 0"));
+}
+
 struct CompleteFeedTest : FeedReceiverTest {
   CompleteFeedTest() : FeedReceiverTest{{.uses_snapshots = false}} {}
 };
