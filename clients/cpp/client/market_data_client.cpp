@@ -242,8 +242,10 @@ Result<> MarketDataClient::wait_until_current(Duration timeout) {
 const BookInstrument* MarketDataClient::find_instrument(std::string_view symbol) const {
   for (const auto& feed : feeds_) {
     const FeedReceiver& receiver = feed->get_receiver();
-    if (const BookInstrument* const instrument = receiver.get_book().find_instrument(symbol)) {
-      return receiver.is_current(std::chrono::steady_clock::now()) ? instrument : nullptr;
+    // The outdated book of a moved instrument's previous engine also lists it.
+    const BookInstrument* const instrument = receiver.get_book().find_instrument(symbol);
+    if (instrument != nullptr && receiver.is_current(std::chrono::steady_clock::now())) {
+      return instrument;
     }
   }
   return nullptr;

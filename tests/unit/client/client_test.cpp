@@ -5,23 +5,10 @@
 #include <thread>
 
 #include "exchange_model.h"
+#include "support/loopback_port.h"
 
 namespace kestrel {
 namespace {
-
-/// A bound loopback port, which refuses connections until listen is called on it.
-struct LoopbackPort {
-  LoopbackPort() {
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof(address);
-    EXPECT_EQ(bind(descriptor.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
-    EXPECT_EQ(getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
-    text = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
-  }
-
-  FileDescriptor descriptor{socket(AF_INET, SOCK_STREAM, 0)};
-  std::string text;
-};
 
 /// Serves one connection from `exchange` until the client closes it.
 void serve_connection(const LoopbackPort& port, ExchangeModel& exchange,
