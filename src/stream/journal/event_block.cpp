@@ -77,8 +77,8 @@ Result<> decode_block(Bytes block, Sequence first, std::size_t max_count,
   return {};
 }
 
-ByteBuffer read_surviving_bytes(File& file, std::uint64_t offset) {
-  ByteBuffer bytes(std::max(file.get_size().value_or(0), offset) - offset);
+ByteBuffer read_surviving_bytes(File& file, std::uint64_t offset, std::uint64_t max_size) {
+  ByteBuffer bytes(std::min(std::max(file.get_size().value_or(0), offset) - offset, max_size));
   std::optional<Error> ignored_error;
   bytes.resize(read_around_bad_sectors(file, offset, bytes, ignored_error).value_or(0));
   return bytes;

@@ -36,7 +36,9 @@ void append_block(EventSpan events, ByteBuffer& output);
 [[nodiscard]] Result<> decode_block(Bytes block, Sequence first, std::size_t max_count,
                                     std::vector<StreamEvent>& events);
 
-/// Returns the file's bytes from `offset` to its end, with zeros for the unreadable sectors.
-[[nodiscard]] ByteBuffer read_surviving_bytes(File& file, std::uint64_t offset);
+/// Returns the file's bytes from `offset` to its end, at most `max_size`, with zeros for the
+/// unreadable sectors.
+[[nodiscard]] ByteBuffer read_surviving_bytes(File& file, std::uint64_t offset,
+                                              std::uint64_t max_size = UINT64_MAX);
 
 }  // namespace kestrel

@@ -10,6 +10,9 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kEntriesPerPage = 64;
+/// A scan reads this much at once, and the largest block that can start at its end.
+constexpr std::size_t kScanStepSize = 1 << 20;
+constexpr std::size_t kMaxBlockSize = sizeof(BlockHeader) + UINT16_MAX;
 
 std::uint32_t compute_footer_checksum(const JournalFileFooter& footer) {
   return compute_crc32c(to_bytes(footer).subspan(sizeof(footer.checksum)));
@@ -186,18 +189,26 @@ void JournalFile::scan_blocks() {
   if (std::exchange(scanned_size_, size) == size) {
     return;
   }
-  const std::size_t base_offset =
+  std::size_t base_offset =
       blocks_.empty() ? sizeof(JournalFileHeader) : blocks_.back().offset + blocks_.back().size;
-  const ByteBuffer bytes = read_surviving_bytes(*file_, base_offset);
-  for (std::size_t offset = 0; offset < bytes.size();) {
-    const Sequence after = blocks_.empty() ? range_.after : blocks_.back().get_last_sequence();
-    const auto header = parse_block(Bytes{bytes}.subspan(offset), {after, range_.last});
-    if (header) {
-      blocks_.push_back({header->first, static_cast<std::uint32_t>(base_offset + offset),
-                         static_cast<std::uint16_t>(header->get_block_size()),
-                         header->event_count});
+  while (base_offset < size) {
+    const ByteBuffer bytes =
+        read_surviving_bytes(*file_, base_offset, kScanStepSize + kMaxBlockSize);
+    std::size_t offset = 0;
+    while (offset < std::min(bytes.size(), kScanStepSize)) {
+      const Sequence after = blocks_.empty() ? range_.after : blocks_.back().get_last_sequence();
+      const auto header = parse_block(Bytes{bytes}.subspan(offset), {after, range_.last});
+      if (header) {
+        blocks_.push_back({header->first, static_cast<std::uint32_t>(base_offset + offset),
+                           static_cast<std::uint16_t>(header->get_block_size()),
+                           header->event_count});
+      }
+      offset += header ? header->get_block_size() : 1;
     }
-    offset += header ? header->get_block_size() : 1;
+    if (offset < kScanStepSize) {
+      return;  // The file has ended, or is unreadable.
+    }
+    base_offset += offset;
   }
 }
 

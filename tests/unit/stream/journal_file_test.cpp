@@ -99,6 +99,37 @@ TEST_P(JournalFileTest, PowerLossKeepsSyncedEventsAndFilesEqualThoseOfAnUninterr
   EXPECT_EQ(disk_.list_files().value().size(), 10);
 }
 
+/// A file that records its largest read.
+struct MeasuredFile final : File {
+  explicit MeasuredFile(FilePointer source) : file{std::move(source)} {}
+
+  Result<std::size_t> read(std::uint64_t offset, MutableBytes bytes) override {
+    max_read_size = std::max(max_read_size, bytes.size());
+    return file->read(offset, bytes);
+  }
+  Result<> write(std::uint64_t offset, Bytes bytes) override { return file->write(offset, bytes); }
+  Result<> resize(std::uint64_t size) override { return file->resize(size); }
+  Result<> sync() override { return file->sync(); }
+  Result<std::uint64_t> get_size() override { return file->get_size(); }
+  void evict_cache(std::uint64_t end) override { file->evict_cache(end); }
+
+  FilePointer file;
+  std::size_t max_read_size = 0;
+};
+
+TEST_P(JournalFileTest, ScanOfAnOpenFileFindsEveryBlockInBoundedMemory) {
+  constexpr std::size_t kBlockCount = 2000;
+  layout_ = JournalLayout::from_segment_size(64 << 20);
+  generate_events(kBlockCount * kBlockEventCount);
+  write_events(disk_, events_.size());
+  const auto file = std::make_shared<MeasuredFile>(
+      disk_.open_file(layout_.format_name(Sequence{1}, JournalFileKind::kOpen)).value());
+  ASSERT_GT(file->get_size().value(), 3 << 20);
+  EXPECT_EQ(JournalFile(file, layout_.get_file_range(Sequence{1})).list_blocks().size(),
+            kBlockCount);
+  EXPECT_LT(file->max_read_size, 2 << 20);
+}
+
 TEST_P(JournalFileTest, DamageAnywhereCostsOnlyTheBlocksThatItTouches) {
   generate_events(kFileEventCount);
   write_events(disk_, kFileEventCount);
