@@ -18,19 +18,19 @@ void retain_credit(ExchangeState& state, AccountId account_id, Money amount) {
 }  // namespace
 
 // Net use never exceeds gross use, but bounds no turnover. After a confirmed kill or close, no
-// order is open and the stream has every trade.
+// order is open and the stream has every trade. So it is before an account's first grant.
 Money compute_max_use(const AccountLedger& ledger, ExposureMode mode, const ExchangeState& state) {
   const Money max_use =
       std::max(ledger.balance, state.get_risk_settings().get_retained_credit(ledger.account_id));
-  if (!ledger.is_net() && state.get_market().phase == MarketPhase::kClosed &&
+  const bool is_filled_final =
+      ledger.is_kill_confirmed() || state.get_market().phase == MarketPhase::kClosed;
+  if (!ledger.is_net() && (is_filled_final || is_initial_epoch(ledger.epoch)) &&
       state.get_rule_version() >= RuleVersion::kRelease041) {
     return std::min(max_use, ledger.filled);
   }
   if (!ledger.is_net() || mode == ExposureMode::kNet) {
     return max_use;
   }
-  const bool is_filled_final = (ledger.is_killed && !ledger.is_kill_pending) ||
-                               state.get_market().phase == MarketPhase::kClosed;
   return is_filled_final ? std::max(max_use, ledger.filled) : kMaxFilled;
 }
 

@@ -112,6 +112,7 @@ def test_switch_to_gross_mode_stays_within_the_limit(cluster, desk, firm, stop_c
 
 
 def test_unconfirmed_lowering_frees_nothing(cluster, desk, firm):
+    open_session(cluster)  # An account that has never had a session has no orders to measure.
     kill_nodes(cluster.get_nodes("engine-1")[:2])
     desk.run_command("account set-balance 1 0 --timeout 2", expected_exit_code=2)
     desk.expect_refusal("firm_limit_exceeded", "account deposit 2 1")

@@ -93,6 +93,10 @@ std::string_view describe_refusal_cause(RequestStatus status, const AdminRequest
     return "gross mode counts all fills of the day, which could exceed the firm's limit; it needs "
            "a killed account or an ended day, and `filled` within that limit";
   }
+  if (status == RequestStatus::kFirmLimitExceeded && request.import_mode == ImportMode::kUpdate) {
+    return "the firm's credit could exceed its limit; an account that may have open orders frees "
+           "credit only after the import, so lower such balances first";
+  }
   if (status == RequestStatus::kFirmMismatch && request.event.type == EventType::kFirmAssigned) {
     return "the account shares a login with one that would be in another firm";
   }

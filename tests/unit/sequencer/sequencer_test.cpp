@@ -1288,6 +1288,7 @@ class FirmTest : public SequencerTest {
   FirmTest() {
     change_firm(101, FirmAction::kCreate, Money{2'000});
     send_request(102, make_event(EventType::kFirmAssigned, kAccount, FirmAssignment{kName}));
+    acquire_account(kGatewayA);  // From here on, it can have orders.
   }
 
   void change_firm(std::uint64_t request_id, FirmAction action, Money limit = {}) {
