@@ -1,6 +1,6 @@
 # instrument_import_lists_one_invalid_row: a refused `instrument import` names only its first invalid row
 
-Status: partly fixed. A row with an existing symbol is listed only once no row is malformed.
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,8 +9,8 @@ Symptom: Errors in rows 2, 3 and 4 gave one line.
 Cause: The reader and the sequencer each stopped at their first error.
 
 Fix: The reader lists every malformed row, also for `cluster init`. Once none is malformed, the sequencer lists every row that it refuses, under rule
-version 4.
+version 4. A file with a malformed row never reaches it, so the admin node then also lists the rows with an existing symbol or an absent engine.
 
-Test: `test_refused_instrument_import_lists_every_invalid_row`. Its case `both` is expected to fail.
+Test: `test_refused_instrument_import_lists_every_invalid_row`.
 
-Cost: None. A repeat of the request id names only the first row.
+Cost: A malformed file is read twice. A repeat of the request id names only the first row.

@@ -332,8 +332,7 @@ def test_text_column_may_have_a_name_that_resembles_an_amount(desk, write_file):
 @pytest.mark.parametrize("rows", [
     "A,0,50\nB,x,50\nC,0.01,-5\n",
     "SYM000,0.01,50\nSYM001,0.01,50\nSYM002,0.01,50\n",
-    pytest.param("A,0,50\nB,x,50\nSYM000,0.01,50\n", marks=pytest.mark.xfail(
-        reason="instrument_import_lists_one_invalid_row", raises=AssertionError, strict=True))],
+    "A,0,50\nB,x,50\nSYM000,0.01,50\n"],
     ids=["malformed", "listed", "both"])
 def test_refused_instrument_import_lists_every_invalid_row(desk, write_file, rows):
     path = write_file("symbol,tick_size,reference_price\n" + rows)

@@ -77,6 +77,29 @@ ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument in
                                                   problem ? ", engine " + *problem : ""));
 }
 
+/// A file with a malformed row does not reach the sequencer, so this also names the rows that it
+/// would refuse. Returns std::nullopt if the instruments cannot be read.
+std::optional<Error> list_invalid_listings(Call& call) {
+  std::set<std::string, std::less<>> symbols;
+  const auto sequence = call.visit_reference_data([&](const ReferenceData& data) {
+    for (const Instrument& instrument : data.get_instruments()) {
+      if (data.find_instrument(instrument.symbol) != nullptr) {
+        symbols.emplace(trim_text(instrument.symbol));
+      }
+    }
+  });
+  const auto check_symbol = [&](const CsvRow& row) -> Result<> {
+    constexpr std::size_t kSymbolColumn = 0;
+    if (symbols.contains(row.get_text(kSymbolColumn))) {
+      return row.make_cell_error(kSymbolColumn, describe_status(RequestStatus::kInstrumentExists));
+    }
+    return {};
+  };
+  ImportFile file{call};
+  const auto result = load_instruments(file.make_source(), get_engine_count(call), check_symbol);
+  return sequence && !result ? std::optional{result.error()} : std::nullopt;
+}
+
 /// Returns an empty string if `market` allows the change.
 std::string describe_phase_conflict(MarketState market, MarketPhase phase,
                                     std::optional<std::uint32_t> day_number) {
@@ -208,7 +231,8 @@ ApiResult<Json> import_instruments(Call& call) {
   const auto instruments = load_instruments(file.make_source(), variant->engine_count,
                                             file.make_row_recorder(), kMaxEngineCount);
   if (!instruments) {
-    return make_api_error(kInvalidArgument, "{}", instruments.error().message);
+    return make_api_error(kInvalidArgument, "{}",
+                          list_invalid_listings(call).value_or(instruments.error()).message);
   }
   std::vector<AdminRequest> batch;
   for (InstrumentListing listing : *instruments) {
