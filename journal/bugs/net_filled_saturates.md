@@ -1,6 +1,6 @@
 # A net account's `filled` silently stops at 400,000,000,000,000
 
-Status: open in part: no view has a wrong value, but none has the exact one from 4 x 10^14.
+Status: fixed in the API, the commands and the console. OUCH's Filled has 64 bits, and is still omitted from 4 x 10^14.
 
 Found by: a model tester of the risk check.
 
@@ -8,9 +8,9 @@ Symptom: After 2,100 trades of the largest size and price, every view has the ma
 
 Cause: No limit bounds the turnover in net mode, so `add_fill` saturates to keep 64 bits from overflowing. So do the sums of a firm without a limit.
 
-Fix: The API has null for such a sum, and OUCH omits Filled. The trade export has the exact sum. A wider field would change the ledger, its files
-and OUCH, and a limit on the turnover would refuse orders that fit.
+Fix: For a saturated ledger, the admin node adds up the account's day from the trade journal, in 128 bits. That also gives the exposure of such an account in gross mode.
+A firm's sums have 128 bits. A wider ledger would change its files and the order path, a higher maximum would only move the bug, and a limit on the turnover would refuse orders that fit.
 
-Test: tests/cluster/test_saturated_sums.py. `FilledLimitTest.KnownBugTurnoverAboveTheLimitIsCounted` is an expected failure.
+Test: tests/cluster/test_saturated_sums.py, with a sum beyond 64 bits, a break, and a sequence of the previous day.
 
-Cost: None.
+Cost: Each query of such an account reads its day, and for an earlier day its whole history. If retention has removed that, `filled` is null.

@@ -216,7 +216,14 @@ Json describe_engine_set(const EngineSetChange& change) {
                                : Json(format_engine_set(change.next_engines))}};
 }
 
-Json describe_sum(Money sum) { return sum < kMaxFilled ? Json(format_money(sum)) : Json(); }
+Json describe_sum(std::optional<MoneySum> sum) {
+  if (!sum) {
+    return {};
+  }
+  const MoneySum magnitude = *sum < 0 ? -*sum : *sum;
+  return fmt::format("{}{}.{:04}", *sum < 0 ? "-" : "", magnitude / kUnitsPerCurrency,
+                     magnitude % kUnitsPerCurrency);
+}
 
 Json describe_break_order(const BreakOrder& order) {
   return {{"match_number", std::to_string(to_underlying(order.match_number))},

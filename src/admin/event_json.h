@@ -38,8 +38,10 @@ inline constexpr std::array<std::string_view, 3> kOperatorRoleNames{"viewer", "r
 [[nodiscard]] Json describe_limits(const AccountLimits& limits);
 [[nodiscard]] Json describe_position_limit(const PositionLimit& limit);
 [[nodiscard]] Json describe_engine_set(const EngineSetChange& change);
-/// Returns null if `sum` has saturated at kMaxFilled.
-[[nodiscard]] Json describe_sum(Money sum);
+/// In the units of Money, for a sum that no limit bounds.
+__extension__ using MoneySum = __int128;
+/// As format_money. Returns null if `sum` is unknown.
+[[nodiscard]] Json describe_sum(std::optional<MoneySum> sum);
 [[nodiscard]] Json describe_break_order(const BreakOrder& order);
 [[nodiscard]] Json describe_firm(const Firm& firm);
 [[nodiscard]] Json describe_operator(const Operator& entry);

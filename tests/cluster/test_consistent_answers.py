@@ -113,7 +113,6 @@ def test_account_has_no_reservation_after_a_confirmed_cancel(cluster, desk):
     assert desk.fetch_json("account list --limit 1")["accounts"][0]["reserved"] == "0.0000"
 
 
-@mark_open_bug("account_show_reports_canceled_orders: a view is not checked against such an engine")
 def test_account_has_no_stale_reservation_while_its_engine_does_not_answer(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)
@@ -121,8 +120,20 @@ def test_account_has_no_stale_reservation_while_its_engine_does_not_answer(clust
     desk.apply_action("account cancel-orders 1")
     for node in cluster.get_nodes("engine-0"):
         node.pause()
-    if (reserved := desk.fetch_json("account show 1")["reserved"]) not in ("0.0000", None):
-        pytest.fail(f"a canceled order reserves {reserved}")
+    account = desk.fetch_json("account show 1")
+    assert account["reserved"] is None and account["owner"]["state"] == "lagging"
+    assert desk.fetch_json("account list --limit 1")["accounts"][0]["reserved"] is None
+    assert desk.fetch_json("firm show default")["used"] is None
+
+
+def test_silent_engine_hides_no_reservation_that_it_cannot_have_released(cluster, desk):
+    desk.apply_action("account set-engines 1 1")
+    sessions = [open_session(cluster, account_id) for account_id in (1, 2)]
+    sessions[0].enter_order(10, symbol=SYMBOLS[1])
+    for node in cluster.get_nodes("engine-0"):
+        node.pause()
+    assert [desk.fetch_json("account show", account_id)["reserved"] for account_id in (1, 2)] == [
+        "1000.0000", "0.0000"]
 
 
 def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):

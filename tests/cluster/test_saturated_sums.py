@@ -1,4 +1,4 @@
-"""Tests that a sum which does not fit is reported as unknown, and not as its maximum."""
+"""Tests the sums that exceed the maximum of a ledger's `filled`."""
 
 from kestrel_client import AccountQueryResponse, Executed, parse_price
 from kestrel_client.messages import AccountQuery
@@ -9,13 +9,17 @@ from support.waiting import wait_for_value
 MAX_BALANCE = 10**14
 
 
-def test_filled_is_exact_or_unknown(start_exchange):
+def test_filled_is_exact(start_exchange):
     def trade_largest_orders(count):
         for _ in range(count):
             sessions.reverse()
             sessions[0].enter_order(999_999, side="S", symbol="BIG", price=price)
-            sessions[1].execute_order(999_999, symbol="BIG", price=price)
+            execution = sessions[1].execute_order(999_999, symbol="BIG", price=price)
             sessions[0].expect_report(Executed)
+        return execution.match_number
+
+    def format_filled(trade_count):
+        return f"{trade_count * 999_999 * 199_000}.0000"
 
     cluster = start_exchange()
     desk = RiskDesk(cluster)
@@ -25,24 +29,32 @@ def test_filled_is_exact_or_unknown(start_exchange):
         desk.apply_action(f"account set-mode {account_id} net")
     sessions, price = [open_session(cluster, 1), open_session(cluster, 2)], parse_price("199000")
     trade_largest_orders(2010)
-    wait_for_value(lambda: desk.fetch_json("account balance 1")["filled"],
-                   f"{2010 * 999_999 * 199_000}.0000")
-    trade_largest_orders(2)
-    wait_for_value(lambda: desk.fetch_json("account balance 1")["filled"], None)
-    wait_for_value(lambda: desk.fetch_json("account show 1")["filled"], None)
-    assert [account["filled"] for account in desk.fetch_json("account list")["accounts"]
-            if account["account_id"] == 1] == [None]
+    wait_for_value(lambda: desk.fetch_json("account balance 1")["filled"], format_filled(2010))
+    match_number = trade_largest_orders(2990)  # The sum no longer fits 64 bits.
+    wait_for_value(lambda: desk.fetch_json("account balance 1")["filled"], format_filled(5000))
+    account = desk.fetch_json("account show 1")
+    row = desk.fetch_json("account list --limit 1")["accounts"][0]
+    assert {view["filled"] for view in (account, account["owner"], row)} == {format_filled(5000)}
     sessions[0].send_requests(AccountQuery(is_balance_query=True))
     response = sessions[0].expect_report(AccountQueryResponse)
     assert response.balance is not None and response.filled is None
 
+    desk.apply_action("trades break --reason error", match_number)
+    desk.end_day()
+    desk.apply_action("account set-mode 1 gross")
+    closed_account = desk.fetch_json("account show 1")
+    assert closed_account["filled"] == closed_account["buy_exposure"] == format_filled(4999)
+    desk.start_day()
+    assert [desk.fetch_json("account balance 1", *options)["filled"] for options in [
+        [], ["--sequence", account["sequence"]]]] == ["0.0000", format_filled(5000)]
 
-def test_credit_of_a_firm_without_a_limit_is_exact_or_unknown(start_exchange):
+
+def test_credit_of_a_firm_without_a_limit_is_exact(start_exchange):
     desk = RiskDesk(start_exchange())
     desk.apply_action("firm create north")
     credits = []
-    for account_id in range(1, 6):
+    for account_id in range(1, 11):
         desk.apply_action(f"account set-firm {account_id} north")
         desk.apply_action(f"account set-balance {account_id} {MAX_BALANCE - 1}")
         credits.append(desk.fetch_json("firm show north")["credit"])
-    assert credits[3:] == [f"{4 * (MAX_BALANCE - 1)}.0000", None]
+    assert credits == [f"{count * (MAX_BALANCE - 1)}.0000" for count in range(1, 11)]

@@ -34,23 +34,25 @@ void truncate_rows(std::vector<AccountUsage>& rows, std::size_t limit, auto get_
   rows.erase(rows.begin() + row_count, rows.end());
 }
 
-Json describe_rows(const std::vector<AccountUsage>& rows, const LedgerCopy& copy,
+Json describe_rows(Call& call, std::vector<AccountUsage>& rows, const LedgerCopy& copy,
                    std::span<const Firm> firms) {
   Json accounts = Json::array();
-  for (const AccountUsage& row : rows) {
+  for (AccountUsage& row : rows) {
+    row.excess_filled =
+        fetch_excess_filled(call, row.ledger->account_id, row.filled, copy.last_sequence);
     const Firm& firm = firms[to_underlying(row.ledger->firm_id)];
     accounts.push_back(
         {{"account_id", row.ledger->account_id},
          {"balance", format_money(row.balance)},
          {"reserved", row.reserved ? Json(format_money(*row.reserved)) : Json()},
-         {"filled", describe_sum(row.filled)},
+         {"filled", describe_sum(add_excess(row.filled, row.excess_filled))},
          {"used_percent",
           row.reserved ? Json(fmt::format("{:.2f}", 100 * compute_utilization(row))) : Json()},
          {"killed", row.ledger->is_kill_confirmed()},
          {"kill_pending", bool{row.ledger->is_kill_pending}},
          {"gateway", describe_gateway(row.ledger->owner)},
          {"firm", trim_text(firm.name)},
-         {"available", row.reserved ? Json(format_money(row.balance - row.get_use())) : Json()},
+         {"available", describe_sum(row.compute_available())},
          {"mode", get_mode_name(row.ledger->limits.exposure_mode)},
          {"warning", firm.is_near_limit(row.get_use(), row.balance)},
          {"firm_state", describe_firm(firm)["state"]}});
@@ -82,7 +84,7 @@ ApiResult<Json> list_accounts(Call& call) {
                 [](const AccountUsage& row) { return row.ledger->account_id; });
   add_reserved_amounts(call, copy->first_sequence, rows);
   std::ranges::for_each(rows, &AccountUsage::revert_to_ledger);
-  return describe_rows(rows, *copy, *firms);
+  return describe_rows(call, rows, *copy, *firms);
 }
 
 ApiResult<Json> list_top_accounts(Call& call) {
@@ -97,7 +99,7 @@ ApiResult<Json> list_top_accounts(Call& call) {
                 [](const AccountUsage& row) {
                   return std::pair{-compute_utilization(row), row.ledger->account_id};
                 });
-  return describe_rows(rows, *copy, *firms);
+  return describe_rows(call, rows, *copy, *firms);
 }
 
 }  // namespace kestrel::admin

@@ -13,13 +13,15 @@ namespace {
 constexpr std::uint32_t kDefaultEventCount = 20;
 constexpr std::uint32_t kMaxEventCount = 10'000;
 
-Json describe_view(const GatewayView& view) {
+Json describe_view(Call& call, const GatewayView& view) {
   const AccountExposure& exposure = view.exposure;
+  const auto excess =
+      fetch_excess_filled(call, exposure.account_id, exposure.filled, view.header.sequence);
   return {{"gateway", describe_gateway(view.gateway_id)},
           {"state", view.header.has_stream_gap ? "stream_gap" : "active"},
           {"balance", format_money(exposure.balance)},
           {"reserved", format_money(exposure.reserved)},
-          {"filled", describe_sum(exposure.filled)},
+          {"filled", describe_sum(add_excess(exposure.filled, excess))},
           {"available", format_money(exposure.balance -
                                      std::max(exposure.buy_exposure, exposure.sell_exposure))},
           {"open_order_count", exposure.open_order_count},
@@ -31,18 +33,19 @@ Json describe_view(const GatewayView& view) {
 Json fetch_owner_view(Call& call, AccountUsage& usage) {
   const AccountLedger& ledger = *usage.ledger;
   GatewayViews result;
-  bool is_lagging = false;
+  GatewayLag lag;
   if (ledger.owner != kNoGateway) {
-    is_lagging = !list_lagging_gateways(call, {&ledger.owner, 1}).empty();
+    lag = fetch_gateway_lag(call, {&ledger.owner, 1});
     result =
         call.get_reader().fetch_views({{ledger.owner, {ledger.account_id}}}, ledger.last_sequence);
   }
-  if (is_lagging && !result.views.empty() && !result.views.front().header.has_stream_gap) {
+  if (!result.views.empty() && !result.views.front().header.has_stream_gap &&
+      !is_view_current(call, result.views.front(), lag)) {
     return {{"gateway", describe_gateway(ledger.owner)}, {"state", "lagging"}};
   }
   if (!result.views.empty()) {
     usage.copy_view(result.views.front());
-    return describe_view(result.views.front());
+    return describe_view(call, result.views.front());
   }
   return {{"gateway", describe_gateway(ledger.owner)},
           {"state", result.unresponsive_gateways.empty() ? "inactive" : "unresponsive"}};
@@ -70,17 +73,8 @@ Json describe_risk_settings(const AccountLedger& ledger, const ReferenceData& da
 /// Returns the positions that the account's events in `range` add up to.
 ApiResult<PositionTable> fetch_positions(Call& call, SequenceRange range) {
   PositionTable positions;
-  for (SequenceRange unread : split_by_generation(range, call.get_cluster().get_genesis())) {
-    while (!unread.is_empty()) {
-      const auto page = call.get_reader().fetch_account_page(
-          {unread, call.get_account_id(), AccountQuery::kEvents});
-      KESTREL_RETURN_IF_ERROR(page);
-      for (const StreamEvent& event : page->events) {
-        positions.apply_event(event);
-      }
-      unread = page->unread_range;
-    }
-  }
+  const auto add_event = [&](const StreamEvent& event) { positions.apply_event(event); };
+  KESTREL_RETURN_IF_ERROR(visit_account_events(call, call.get_account_id(), range, add_event));
   return positions;
 }
 
@@ -135,18 +129,18 @@ ApiResult<Json> show_account(Call& call) {
   AccountUsage usage{ledger};
   Json owner = fetch_owner_view(call, usage);
   add_engine_totals(call, {&usage, 1});
-  const auto& [ledger_pointer, balance, filled, view_sequence, reserved, open_order_count,
-               buy_exposure, sell_exposure] = usage;
+  const Sequence sequence = std::max(usage.view_sequence, snapshot->sequence);
+  usage.excess_filled = fetch_excess_filled(call, ledger.account_id, usage.filled, sequence);
   Json result{{"account_id", ledger.account_id},
-              {"sequence", std::max(view_sequence, snapshot->sequence)},
-              {"balance", format_money(balance)},
-              {"filled", describe_sum(filled)},
-              {"reserved", reserved ? Json(format_money(*reserved)) : Json()},
-              {"available", reserved ? Json(format_money(balance - usage.get_use())) : Json()},
+              {"sequence", sequence},
+              {"balance", format_money(usage.balance)},
+              {"filled", describe_sum(add_excess(usage.filled, usage.excess_filled))},
+              {"reserved", usage.reserved ? Json(format_money(*usage.reserved)) : Json()},
+              {"available", describe_sum(usage.compute_available())},
               {"mode", get_mode_name(ledger.limits.exposure_mode)},
-              {"buy_exposure", reserved ? Json(format_money(buy_exposure)) : Json()},
-              {"sell_exposure", reserved ? Json(format_money(sell_exposure)) : Json()},
-              {"open_order_count", open_order_count ? Json(*open_order_count) : Json()},
+              {"buy_exposure", describe_sum(usage.complete_exposure(usage.buy_exposure))},
+              {"sell_exposure", describe_sum(usage.complete_exposure(usage.sell_exposure))},
+              {"open_order_count", usage.open_order_count ? Json(*usage.open_order_count) : Json()},
               {"killed", ledger.is_kill_confirmed()},
               {"kill_pending", bool{ledger.is_kill_pending}},
               {"closed", bool{ledger.is_closed}},
@@ -183,7 +177,8 @@ ApiResult<Json> show_exposure(Call& call) {
               {"views", Json::array()}};
   std::ranges::transform(unresponsive_gateways, std::back_inserter(result["unresponsive_gateways"]),
                          describe_gateway);
-  std::ranges::transform(views, std::back_inserter(result["views"]), describe_view);
+  std::ranges::transform(views, std::back_inserter(result["views"]),
+                         [&](const GatewayView& view) { return describe_view(call, view); });
   return result;
 }
 
@@ -195,10 +190,11 @@ ApiResult<Json> show_balance(Call& call) {
   const Sequence sequence = call.find_value<Sequence>("sequence").value_or(snapshot->sequence);
   const auto amounts = fetch_past_amounts(call.get_reader(), genesis, *snapshot, sequence);
   KESTREL_RETURN_IF_ERROR(amounts);
+  const auto excess = fetch_excess_filled(call, ledger.account_id, amounts->filled, sequence);
   return Json{{"account_id", ledger.account_id},
               {"sequence", sequence},
               {"balance", format_money(amounts->balance)},
-              {"filled", describe_sum(amounts->filled)}};
+              {"filled", describe_sum(add_excess(amounts->filled, excess))}};
 }
 
 ApiResult<Json> show_positions(Call& call) {

@@ -6,6 +6,15 @@
 
 namespace kestrel::admin {
 
+std::optional<MoneySum> AccountUsage::complete_exposure(Money exposure) const {
+  return reserved ? add_excess(exposure, ledger->is_net() ? 0 : excess_filled) : std::nullopt;
+}
+
+std::optional<MoneySum> AccountUsage::compute_available() const {
+  const std::optional<MoneySum> use = complete_exposure(get_use());
+  return use ? std::optional{balance.units - *use} : std::nullopt;
+}
+
 void AccountUsage::copy_view(const GatewayView& view) {
   if (view.header.has_stream_gap) {
     return;
@@ -118,10 +127,29 @@ ApiResult<LedgerCopy> fetch_all_ledgers(Call& call) {
       [&](Sequence sequence) { return call.get_reader().fetch_all_ledgers(sequence); });
 }
 
-std::vector<GatewayId> list_lagging_gateways(Call& call, std::span<const GatewayId> gateway_ids) {
+GatewayLag fetch_gateway_lag(Call& call, std::span<const GatewayId> gateway_ids) {
   return call.get_cluster().get_rule_version() >= RuleVersion::kRelease041
-             ? call.get_reader().list_lagging_gateways(gateway_ids)
-             : std::vector<GatewayId>{};
+             ? call.get_reader().fetch_gateway_lag(gateway_ids)
+             : GatewayLag{};
+}
+
+bool is_view_current(Call& call, const GatewayView& view, const GatewayLag& lag) {
+  if (std::ranges::count(lag.lagging_gateways, view.gateway_id) != 0) {
+    return false;
+  }
+  // A missing response can only close an order, so it cannot change a view that has none.
+  bool is_current = view.exposure.open_order_count == 0 && view.exposure.reserved == Money{};
+  const auto check_engines = [&](const ReferenceData& data) {
+    const EngineMask engines =
+        data.get_risk_settings().get_engine_set(view.exposure.account_id).engines &
+        select_first_engines(data.get_market_state().engine_count);
+    is_current = (engines & ~lag.checked_engines) == 0;
+  };
+  if (!is_current) {
+    std::ignore = call.get_cluster().visit_reference_data(call.get_reader(), view.header.sequence,
+                                                          check_engines);
+  }
+  return is_current;
 }
 
 void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts) {
@@ -134,12 +162,15 @@ void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUs
     }
   }
   const auto owner_ids = std::views::keys(account_ids);
-  for (const GatewayId gateway_id :
-       list_lagging_gateways(call, std::vector<GatewayId>(owner_ids.begin(), owner_ids.end()))) {
+  const GatewayLag lag =
+      fetch_gateway_lag(call, std::vector<GatewayId>(owner_ids.begin(), owner_ids.end()));
+  for (const GatewayId gateway_id : lag.lagging_gateways) {
     account_ids.erase(gateway_id);
   }
   for (const GatewayView& view : call.get_reader().fetch_views(account_ids, min_sequence).views) {
-    rows_by_id.at(view.exposure.account_id)->copy_view(view);
+    if (is_view_current(call, view, lag)) {
+      rows_by_id.at(view.exposure.account_id)->copy_view(view);
+    }
   }
   add_engine_totals(call, accounts);
 }

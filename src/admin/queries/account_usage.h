@@ -5,6 +5,7 @@
 #include <span>
 
 #include "admin/api/call.h"
+#include "admin/queries/account_fills.h"
 
 namespace kestrel::admin {
 
@@ -22,6 +23,8 @@ struct AccountUsage {
   // What counts against the balance for each side. Valid with `reserved`.
   Money buy_exposure;
   Money sell_exposure;
+  /// By how much the day's fills exceed `filled`, which saturates. See fetch_excess_filled.
+  std::optional<MoneySum> excess_filled = 0;
 
   /// Returns the higher exposure or, without `reserved`, a lower bound of it.
   [[nodiscard]] Money get_use() const {
@@ -30,6 +33,10 @@ struct AccountUsage {
     }
     return ledger->is_net() ? Money{} : filled;
   }
+
+  /// Returns the exact value of `exposure`, which is one of the two above, or of get_use().
+  [[nodiscard]] std::optional<MoneySum> complete_exposure(Money exposure) const;
+  [[nodiscard]] std::optional<MoneySum> compute_available() const;
 
   /// Ignores a view with a stream gap, which can be older than the ledger.
   void copy_view(const GatewayView& view);
@@ -43,10 +50,12 @@ struct AccountUsage {
 [[nodiscard]] ApiResult<LedgerCopy> fetch_firm_ledgers(Call& call);
 /// As fetch_firm_ledgers, without the closed accounts.
 [[nodiscard]] ApiResult<LedgerCopy> fetch_open_ledgers(Call& call);
-/// Returns the gateways whose views may lack an engine's response that was confirmed before this
-/// call. Requires Call::begin_read.
-[[nodiscard]] std::vector<GatewayId> list_lagging_gateways(Call& call,
-                                                           std::span<const GatewayId> gateway_ids);
+/// As ClusterReader::fetch_gateway_lag. Before rule version 4, no lag is known. Requires
+/// Call::begin_read.
+[[nodiscard]] GatewayLag fetch_gateway_lag(Call& call, std::span<const GatewayId> gateway_ids);
+/// Returns whether `view`, which was fetched after `lag`, has every engine's response that was
+/// confirmed before that.
+[[nodiscard]] bool is_view_current(Call& call, const GatewayView& view, const GatewayLag& lag);
 /// Asks each account's owner, and the engines for those that are not active or current there.
 void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUsage> accounts);
 

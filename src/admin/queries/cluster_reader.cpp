@@ -282,14 +282,15 @@ std::map<EngineId, EngineProgress> ClusterReader::fetch_engine_progress(
   return results;
 }
 
-std::vector<GatewayId> ClusterReader::list_lagging_gateways(
-    std::span<const GatewayId> gateway_ids) {
+GatewayLag ClusterReader::fetch_gateway_lag(std::span<const GatewayId> gateway_ids) {
+  EngineMask checked_engines = select_first_engines(context_.config.engine_count);
   std::map<GatewayId, std::map<EngineId, ChannelPosition>> awaited_positions;
   for (std::size_t begin = 0; begin < gateway_ids.size(); begin += kMaxProgressGatewayCount) {
     const auto page =
         gateway_ids.subspan(begin, std::min(gateway_ids.size() - begin, kMaxProgressGatewayCount));
-    for (const auto& [engine_id, progress] : fetch_engine_progress(
-             select_first_engines(context_.config.engine_count), page, kLagTimeout)) {
+    for (const auto& [engine_id, progress] :
+         fetch_engine_progress(std::exchange(checked_engines, 0), page, kLagTimeout)) {
+      checked_engines |= make_engine_mask(engine_id);
       for (std::size_t index = 0; index < page.size(); ++index) {
         awaited_positions[page[index]][engine_id] = progress.channel_positions.at(index);
       }
@@ -324,7 +325,7 @@ std::vector<GatewayId> ClusterReader::list_lagging_gateways(
   };
   std::ignore = run_exchange("gateway", poll, MessageKind::kExposureReply, on_reply);
   const auto lagging_ids = std::views::keys(awaited_positions);
-  return {lagging_ids.begin(), lagging_ids.end()};
+  return {{lagging_ids.begin(), lagging_ids.end()}, checked_engines};
 }
 
 // Totals that are equal in two consecutive reads held between them.

@@ -26,6 +26,13 @@ struct GatewayView {
   AccountExposure exposure;
 };
 
+struct GatewayLag {
+  /// After a short wait, they still lack output that one of `checked_engines` had committed before
+  /// the query.
+  std::vector<GatewayId> lagging_gateways;
+  EngineMask checked_engines = kAllEngines;  // The others have not answered.
+};
+
 struct GatewayViews {
   std::vector<GatewayView> views;
   std::vector<GatewayId> unresponsive_gateways;
@@ -82,10 +89,8 @@ class ClusterReader {
   /// at most kMaxProgressGatewayCount gateways.
   [[nodiscard]] std::map<EngineId, EngineProgress> fetch_engine_progress(
       EngineMask engines, std::span<const GatewayId> gateway_ids, Duration timeout);
-  /// Returns those of the gateways that, after a short wait, still lack output that an answering
-  /// engine had committed before this call. Requires rule version 4.
-  [[nodiscard]] std::vector<GatewayId> list_lagging_gateways(
-      std::span<const GatewayId> gateway_ids);
+  /// Requires rule version 4.
+  [[nodiscard]] GatewayLag fetch_gateway_lag(std::span<const GatewayId> gateway_ids);
 
   /// Asks the first `engine_count` engines. Returns std::nullopt unless each supplies current rows.
   /// The totals of a single account are those of one instant.

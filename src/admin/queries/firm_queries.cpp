@@ -10,26 +10,29 @@ namespace {
 struct FirmTotals {
   Firm firm;
   std::size_t account_count = 0;
-  std::size_t warning_count = 0;  // Of the accounts that are near their balance.
-  Money credit;
-  Money use;
-  bool is_use_known = true;
+  std::size_t warning_count = 0;       // Of the accounts that are near their balance.
+  std::optional<MoneySum> credit = 0;  // Unknown while an account's is its maximum.
+  std::optional<MoneySum> use = 0;
+  Money min_use;  // A lower bound of `use`, for the warning.
 };
 
-/// Without a limit, nothing bounds a firm's sums, so they saturate.
-void add_amount(Money& sum, Money amount) { sum = std::min(sum + amount, kMaxFilled); }
+void add_amount(std::optional<MoneySum>& sum, std::optional<MoneySum> amount) {
+  sum = sum && amount ? std::optional{*sum + *amount} : std::nullopt;
+}
 
 Json describe_totals(const FirmTotals& totals) {
   const Firm& firm = totals.firm;
   const bool has_limit = firm.limit != Money{};
   Json result = describe_firm(firm);
-  result.update(Json{
-      {"account_count", totals.account_count},
-      {"credit", describe_sum(totals.credit)},
-      {"available_credit", has_limit ? Json(format_money(firm.limit - totals.credit)) : Json()},
-      {"used", totals.is_use_known ? describe_sum(totals.use) : Json()},
-      {"warning", has_limit && firm.is_near_limit(totals.use, firm.limit)},
-      {"account_warning_count", totals.warning_count}});
+  result.update(
+      Json{{"account_count", totals.account_count},
+           {"credit", describe_sum(totals.credit)},
+           {"available_credit",
+            has_limit ? describe_sum(firm.limit.units - totals.credit.value_or(kMaxFilled.units))
+                      : Json()},
+           {"used", describe_sum(totals.use)},
+           {"warning", has_limit && firm.is_near_limit(totals.min_use, firm.limit)},
+           {"account_warning_count", totals.warning_count}});
   return result;
 }
 
@@ -50,7 +53,9 @@ ApiResult<std::vector<FirmTotals>> fetch_firm_totals(Call& call, std::optional<F
     for (const AccountLedger& ledger : copy->ledgers) {
       if (FirmTotals& entry = totals.at(to_underlying(ledger.firm_id)); !is_excluded(entry)) {
         entry.account_count += ledger.is_closed ? 0 : 1;
-        add_amount(entry.credit, settings.compute_credit(ledger.account_id, ledger.balance));
+        const Money credit = settings.compute_credit(ledger.account_id, ledger.balance);
+        add_amount(entry.credit,
+                   credit < kMaxFilled ? std::optional<MoneySum>{credit.units} : std::nullopt);
         accounts.emplace_back(ledger);
       }
     }
@@ -58,10 +63,15 @@ ApiResult<std::vector<FirmTotals>> fetch_firm_totals(Call& call, std::optional<F
   KESTREL_RETURN_IF_ERROR(
       call.get_cluster().visit_reference_data(call.get_reader(), copy->last_sequence, add_credits));
   add_reserved_amounts(call, copy->first_sequence, accounts);
-  for (const AccountUsage& account : accounts) {
+  for (AccountUsage& account : accounts) {
     FirmTotals& entry = totals[to_underlying(account.ledger->firm_id)];
-    add_amount(entry.use, account.get_use());
-    entry.is_use_known &= account.reserved.has_value();
+    if (!account.ledger->is_net()) {
+      account.excess_filled =
+          fetch_excess_filled(call, account.ledger->account_id, account.filled,
+                              std::max(account.view_sequence, copy->last_sequence));
+    }
+    add_amount(entry.use, account.complete_exposure(account.get_use()));
+    entry.min_use = std::min(entry.min_use + account.get_use(), kMaxFilled);
     entry.warning_count += entry.firm.is_near_limit(account.get_use(), account.balance) ? 1 : 0;
   }
   std::erase_if(totals, is_excluded);
