@@ -51,7 +51,21 @@ def test_check_after_the_load_knows_which_commits_preceded_each_request(tmp_path
         assert 0.2 < known_types.count(record_type) / log_types.count(record_type) < 0.98
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("record_size", [32, 40])
+@pytest.mark.parametrize("engine_id, expected_exit_code", [(0, 0), (255, 1)])
+def test_engine_record_needs_a_valid_engine_id(tmp_path, record_size, engine_id,
+                                               expected_exit_code):
+    fence = struct.pack("<BBHIQ", 3, engine_id, 0, ACCOUNT_ID, 1).ljust(record_size, b"\0")
+    version = 2 if record_size == 32 else 3
+    write_history_file(tmp_path / "logs.history", version,
+                       (17, 0, struct.pack("<QHH4?", 0, 1, 1, True, True, True, False)),
+                       (19, 0, fence))
+    write_history_file(tmp_path / "clients-0.history", version)
+    result = run_kestrel("verify", tmp_path, expected_exit_code=expected_exit_code)
+    assert ("invalid engine_id 255" in result.stderr) == (engine_id == 255)
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
 @pytest.mark.parametrize("price, expected_count", [(BALANCE, 1), (BALANCE + 1, 0)])
 def test_wrong_refusal_sets_the_exit_code(tmp_path, version, price, expected_count):
     order = messages.EnterOrder(order_id=1, side="B", quantity=1, symbol="ABC", price=price)

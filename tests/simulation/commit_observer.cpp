@@ -53,6 +53,10 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
     check_quorum(node_id, group, entries.get_cursor().get_position());
     if (!is_engine) {
       truth_.sequencer_view = entries.get_cursor().get_position().view;
+      if (entry->is_command() &&
+          entries.get_cursor().get_command(*entry).rule_version < RuleVersion::kRelease041) {
+        truth_.last_040_time = truth_.environment.scheduler.get_time();
+      }
     } else if (entry->is_command()) {
       apply_engine_command(static_cast<EngineId>(node_id.index),
                            entries.get_cursor().get_command(*entry),
@@ -107,6 +111,7 @@ void CommitObserver::check_quorum(NodeId node_id, const Group& group, LogPositio
 void CommitObserver::apply_engine_command(EngineId engine_id, Command command, EntryTime time) {
   ModelEngine& engine = engines_[to_underlying(engine_id)];
   engine.set_entry_time(time);
+  engine.set_rule_version(command.rule_version);
   std::set<NodeId>& open_peers = groups_[to_underlying(engine_id)].open_peers;
   const NodeId peer = get_command_peer(command.tag);
   const CommandType type = get_command_type(command.tag);

@@ -17,8 +17,9 @@ using Coverage = std::map<std::string, std::uint64_t>;
 
 /// What all parts of one run share.
 struct Environment {
-  Environment(std::uint64_t seed, bool is_large, std::optional<Check> only_check)
-      : random{seed}, scenario{draw_scenario(random, is_large)}, checks{only_check} {}
+  Environment(std::uint64_t seed, bool is_large, std::optional<Check> only_check,
+              RuleVersion rule_version = kCurrentRuleVersion)
+      : random{seed}, scenario{draw_scenario(random, is_large, rule_version)}, checks{only_check} {}
 
   /// Adds transmitted `bytes` and the current time to `traffic_digest`.
   void record_traffic(Bytes bytes) {

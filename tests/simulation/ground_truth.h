@@ -196,7 +196,8 @@ struct GroundTruth {
   std::vector<StreamEvent> events;
   /// Leads `events` while only a replica that cannot journal them has applied the newest ones.
   Sequence committed_sequence{};
-  std::uint64_t sequencer_view = 0;  // Of the newest committed entry.
+  std::uint64_t sequencer_view = 0;       // Of the newest committed entry.
+  std::optional<Duration> last_040_time;  // Of the sequencer's newest commit under kRelease040.
 
   /// By engine: executions that the stream has yet to report, oldest first.
   std::vector<std::deque<TrueExecution>> unreported_executions;

@@ -73,7 +73,7 @@ class Host final : private Transport {
   NodeFactory factory_;
   ClusterConfig next_config_ = environment_.scenario.config;
   ClusterConfig config_;
-  RuleVersion release_ = kCurrentRuleVersion;
+  RuleVersion release_ = environment_.scenario.genesis.rule_version;
   MemoryDisk disk_;
   Poller poller_;
   ClockReading clock_origin_;

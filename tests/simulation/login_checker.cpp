@@ -118,8 +118,14 @@ void LoginChecker::check_order(const Takeover& earlier, const Takeover& later) c
   if (to_underlying(earlier.reply.ordinal) + 1 == to_underlying(later.reply.ordinal)) {
     check_succession(earlier, later);
   }
-  const bool is_run_stored = to_underlying(later.reply.ordinal) <=
-                             to_underlying(earlier.reply.ordinal) + EarlierRuns::kMaxRunCount;
+  const LoginAttempt* const earlier_attempt = earlier.login.attempt;
+  const bool has_earlier_runs =
+      !truth_.last_040_time ||
+      (earlier_attempt != nullptr &&
+       earlier_attempt->connection->get_connect_time() > *truth_.last_040_time);
+  const bool is_run_stored =
+      to_underlying(later.reply.ordinal) <=
+      to_underlying(earlier.reply.ordinal) + (has_earlier_runs ? EarlierRuns::kMaxRunCount : 1);
   checks.require(
       !is_run_stored || !is_older_login(get_numbers(later.login), get_numbers(earlier.login)),
       Check::kLogin, "login {} of account {} has a lower number than login {} of its run",
@@ -128,7 +134,7 @@ void LoginChecker::check_order(const Takeover& earlier, const Takeover& later) c
   if (later_attempt == nullptr) {
     return;
   }
-  if (const LoginAttempt* const earlier_attempt = earlier.login.attempt) {
+  if (earlier_attempt != nullptr) {
     const Duration connect_time = earlier_attempt->connection->get_connect_time();
     checks.require(later_attempt->accept_time.value_or(Duration::max()) >= connect_time,
                    Check::kLogin,

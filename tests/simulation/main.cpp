@@ -32,6 +32,8 @@ void add_options(CLI::App& app, SweepOptions& options) {
       ->capture_default_str();
   app.add_flag("--large", options.run.is_large, "Run 100 gateways and 32 engines");
   app.add_flag("--fix", options.run.is_fix, "Run FIX clients through the adapter");
+  app.add_flag("--old-rules", options.run.starts_with_old_rules,
+               "Start with the previous release's rules, and upgrade in half of the runs");
   app.add_flag("--trace", options.run.is_tracing, "Print each event")->needs(seed);
   app.add_option_function<std::string>("--only", set_check,
                                        "Ignore the failures of all other checks")
@@ -67,7 +69,8 @@ int main(int argc, char** argv) {
   if (result.failed_seeds.empty()) {
     return 0;
   }
-  fmt::print("Replay: scripts/simulate --seed {}{}{} --trace\n", *result.failed_seeds.begin(),
-             options.run.is_large ? " --large" : "", options.run.is_fix ? " --fix" : "");
+  fmt::print("Replay: scripts/simulate --seed {}{}{}{} --trace\n", *result.failed_seeds.begin(),
+             options.run.is_large ? " --large" : "", options.run.is_fix ? " --fix" : "",
+             options.run.starts_with_old_rules ? " --old-rules" : "");
   return 1;
 }

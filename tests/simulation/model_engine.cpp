@@ -562,6 +562,11 @@ ModelEngine::Sweep ModelEngine::plan_sweep(const TrueOrder& taker, std::int64_t 
       break;
     }
     const auto [lower, upper] = phases_.update_volatility_band(taker.instrument_id);
+    const bool is_outside_band = maker->price < lower || maker->price > upper;
+    if (is_outside_band && phases_.has_040_rules()) {  // Even if the match would be prevented.
+      sweep.is_interrupted = true;
+      break;
+    }
     const bool is_self_trade = maker->account_id == taker.account_id;
     if (is_self_trade && prevention == SelfTradePrevention::kCancelOldest) {
       sweep.matches.emplace_back(maker, 0);
@@ -572,7 +577,7 @@ ModelEngine::Sweep ModelEngine::plan_sweep(const TrueOrder& taker, std::int64_t 
       sweep.may_rest = false;
       break;
     }
-    if (maker->price < lower || maker->price > upper) {
+    if (is_outside_band) {
       sweep.is_interrupted = true;
       break;
     }

@@ -21,6 +21,7 @@ class ModelEngine {
 
   /// `time` is that of the entry whose messages follow.
   void set_entry_time(EntryTime time) { entry_time_ = time; }
+  void set_rule_version(RuleVersion version) { phases_.set_rule_version(version); }
   // `progress` is that of the engine's auctions during the same call.
   void on_message(NodeId peer, Bytes message, const AuctionProgress& progress);
   void on_peer_silent(NodeId peer, const AuctionProgress& progress);

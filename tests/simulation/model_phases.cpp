@@ -54,7 +54,8 @@ void ModelPhases::update_instruments() {
     State& state = states_[instrument_id];
     const bool is_halted = is_market_halted_ || instrument.is_halted;
     const TradingRules rules = rules_.get_rules(instrument_id);
-    if (is_halted != state.is_halted || rules.volatility_bps == 0) {
+    if (is_halted != state.is_halted || rules.volatility_bps == 0 ||
+        (has_040_rules_ && rules != state.rules)) {
       state.anchor_price = 0;
     }
     state.is_halted = is_halted;

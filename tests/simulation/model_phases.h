@@ -18,6 +18,10 @@ class ModelPhases {
               const EntryTime& time)
       : engine_id_{engine_id}, instruments_{instruments}, time_{time} {}
 
+  void set_rule_version(RuleVersion version) {
+    has_040_rules_ = version < RuleVersion::kRelease041;
+  }
+  [[nodiscard]] bool has_040_rules() const { return has_040_rules_; }
   void apply_action(const TradingAction& action);
   void change_rules(const TradingRulesChange& change) { rules_.apply_change(change); }
   void adopt_instrument(InstrumentId instrument_id, std::int64_t last_price) {
@@ -80,6 +84,7 @@ class ModelPhases {
   const EntryTime& time_;
   bool is_market_open_ = true;
   bool is_market_halted_ = false;
+  bool has_040_rules_ = false;
   TradingRuleTable rules_;
   std::map<InstrumentId, State> states_;
 };

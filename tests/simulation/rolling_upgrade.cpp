@@ -38,7 +38,7 @@ void RollingUpgrade::change_random_host() {
   if (Host& host = draw_host(cluster_); &host != holdout_ && &host != previous_holdout_) {
     const bool is_rollback = host.get_release() == new_version_;
     environment_.coverage["sim_rollbacks"] += is_rollback ? 1 : 0;
-    host.change_release(is_rollback ? kCurrentRuleVersion : new_version_);
+    host.change_release(is_rollback ? old_version_ : new_version_);
   }
 }
 
@@ -49,7 +49,7 @@ void RollingUpgrade::change_holdout() {
     return;
   }
   previous_holdout_ = std::exchange(holdout_, &next_holdout);
-  holdout_->change_release(kCurrentRuleVersion);
+  holdout_->change_release(old_version_);
   environment_.scheduler.schedule_task(UpgradePoll::kRoundDuration, [this] {
     if (has_holdout_) {
       ++environment_.coverage["sim_holdout_changes"];
@@ -73,9 +73,8 @@ void RollingUpgrade::check_old_rules_are_active() const {
   for (const Host& host : cluster_.hosts) {
     const VersionState& versions = host.get_versions();
     environment_.checks.require(
-        versions.get_active_version() <= kCurrentRuleVersion && !versions.is_too_old(),
-        Check::kProtocol, "{} saw an activation while {} had the old release", host.get_name(),
-        holdout_->get_name());
+        versions.get_active_version() <= old_version_ && !versions.is_too_old(), Check::kProtocol,
+        "{} saw an activation while {} had the old release", host.get_name(), holdout_->get_name());
   }
 }
 
@@ -105,7 +104,7 @@ void RollingUpgrade::check_completion() {
              "every node had the new rules");
 
   Host& host = draw_host(cluster_);
-  host.change_release(kCurrentRuleVersion);
+  host.change_release(old_version_);
   wait_until([&] { return host.get_versions().is_too_old(); }, "the old release stopped");
   ++environment_.coverage["sim_old_releases_stopped"];
   host.change_release(new_version_);

@@ -4,15 +4,10 @@
 
 namespace kestrel::simulation {
 
-/// Moves a cluster to the trial release of tests/trial, beside the run's faults. At first hosts
-/// change their release in both directions while one of them, the holdout, has the old one.
+/// Moves a cluster to this executable's newest rule version, beside the run's faults. At first
+/// hosts change their release in both directions while one of them, the holdout, has the old one.
 class RollingUpgrade {
  public:
-  /// Returns whether this executable has the trial release.
-  [[nodiscard]] static bool is_available() {
-    return get_newest_rule_version() > kCurrentRuleVersion;
-  }
-
   /// Schedules the changes of the fault phase.
   explicit RollingUpgrade(SimulatedCluster& cluster);
 
@@ -30,6 +25,7 @@ class RollingUpgrade {
 
   SimulatedCluster& cluster_;
   Environment& environment_ = cluster_.environment;
+  const RuleVersion old_version_ = environment_.scenario.genesis.rule_version;
   const RuleVersion new_version_ = get_newest_rule_version();
   Host* holdout_;
   /// The previous holdout keeps the old release until no poll can combine both hosts' answers.

@@ -120,8 +120,9 @@ void enlarge_scenario(Scenario& scenario) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random, bool is_large) {
+Scenario draw_scenario(Random& random, bool is_large, RuleVersion rule_version) {
   Scenario scenario;
+  scenario.genesis.rule_version = rule_version;
   scenario.gateway_count = random.draw_value({1, 2, 2, 3, 4});
   scenario.config.engine_count = random.draw_value({1, 2, 2, 3});
   scenario.primary_login_count = random.draw_between(1, 4);
@@ -142,7 +143,9 @@ Scenario draw_scenario(Random& random, bool is_large) {
   scenario.page_size = copy.draw_chance(0.5) ? 1 : BookJobs::kPageSize;
   scenario.has_breaks = copy.draw_chance(0.3);
   scenario.has_engine_sets = copy.draw_chance(0.25) && scenario.config.engine_count > 1;
-  scenario.has_long_auctions = copy.draw_chance(0.5) && scenario.has_auctions;
+  // Under kRelease040, a kill behind a halted auction executes canceled orders.
+  scenario.has_long_auctions =
+      copy.draw_chance(0.5) && scenario.has_auctions && rule_version >= RuleVersion::kRelease041;
   scenario.auction_unit_count = Auctioneer::kUnitsPerEntry;
   if (scenario.has_long_auctions) {
     scenario.auction_unit_count = copy.draw_value({1, 1, 2, 5});

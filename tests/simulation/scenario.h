@@ -43,8 +43,9 @@ struct Scenario {
   bool has_engine_sets = false;
 };
 
-/// `is_large` selects 100 gateways and 32 engines.
-Scenario draw_scenario(Random& random, bool is_large);
+/// `is_large` selects 100 gateways and 32 engines. `rule_version` is that of the genesis.
+Scenario draw_scenario(Random& random, bool is_large,
+                       RuleVersion rule_version = kCurrentRuleVersion);
 
 Instrument make_instrument(std::size_t index, std::size_t engine_count);
 Credential make_credential(const ClusterConfig& config, std::size_t index,

@@ -61,6 +61,7 @@ void finish_history_checks(SimulatedCluster& cluster, bool is_complete) {
   environment.coverage["history_balance_answers"] = result.counts.balance_answer_count;
   environment.coverage["history_balance_rejects"] = result.counts.balance_reject_count;
   environment.coverage["history_final_reserved_checks"] = result.counts.final_reserved_count;
+  environment.coverage["history_limited_orders"] = result.counts.limited_order_count;
   environment.coverage["history_skipped_checks"] = result.counts.skipped_check_count;
 }
 
@@ -85,7 +86,9 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
   administrator.schedule_actions(environment.scenario.fault_phase_duration);
   schedule_history_poll(cluster, environment.random.draw_value({1ms, 30ms, 1000ms}));
   std::optional<RollingUpgrade> upgrade;
-  if (RollingUpgrade::is_available()) {
+  const RuleVersion rule_version = environment.scenario.genesis.rule_version;
+  if (rule_version < kCurrentRuleVersion ? environment.random.draw_chance(0.5)
+                                         : rule_version < get_newest_rule_version()) {
     upgrade.emplace(cluster);
   }
   SimulatedStandby standby{cluster};
@@ -116,7 +119,8 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
 }  // namespace
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
-  Environment environment{seed, options.is_large, options.only_check};
+  Environment environment{seed, options.is_large, options.only_check,
+                          options.starts_with_old_rules ? kOldestRuleVersion : kCurrentRuleVersion};
   spdlog::set_level(options.is_tracing ? spdlog::level::debug : spdlog::level::off);
   if (options.is_tracing) {
     spdlog::set_formatter(std::make_unique<TraceFormatter>(environment.scheduler));

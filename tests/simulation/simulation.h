@@ -10,9 +10,10 @@
 namespace kestrel::simulation {
 
 struct RunOptions {
-  bool is_large = false;    // 100 gateways and 32 engines.
-  bool is_fix = false;      // The clients use the FIX adapter.
-  bool is_tracing = false;  // Logs each event with its simulated time. Not thread-safe.
+  bool is_large = false;               // 100 gateways and 32 engines.
+  bool is_fix = false;                 // The clients use the FIX adapter.
+  bool starts_with_old_rules = false;  // Half of the runs then activate the current ones.
+  bool is_tracing = false;             // Logs each event with its simulated time. Not thread-safe.
   std::optional<Check> only_check;
   std::filesystem::path history_directory;  // If set, the history checker records its input there.
 };

@@ -32,6 +32,7 @@ constexpr const char* kRequiredCounters[] = {
     "history_balance_answers",
     "history_balance_rejects",
     "history_final_reserved_checks",
+    "history_limited_orders",
     "history_logged_acks",
     "history_matched_executions",
     "ledger_transfers_total",
@@ -162,6 +163,15 @@ TEST(SimulationTest, FixedSeedsPassAndReachTheRarePaths) {
   for (const auto& [name, count] : result.coverage) {
     EXPECT_TRUE(count > 0 || !name.starts_with("fault_")) << name;
   }
+}
+
+TEST(SimulationTest, OldRulesAndTheirUpgradePass) {
+  SweepResult result = run_passing_sweep(
+      {.last_seed = 200, .job_count = get_job_count(), .run = {.starts_with_old_rules = true}});
+  for (const char* name : {"sim_activations_under_faults", "sim_rollbacks", "sim_breaks"}) {
+    EXPECT_GT(result.coverage[name], 0) << name;
+  }
+  EXPECT_LT(result.coverage["sim_old_releases_stopped"], result.seed_count);
 }
 
 TEST(SimulationTest, LargeTopologyPasses) {

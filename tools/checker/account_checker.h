@@ -9,6 +9,7 @@
 #include "checker/checker_config.h"
 #include "checker/engine_log_check.h"
 #include "checker/exposure_check.h"
+#include "checker/limit_check.h"
 #include "checker/refusal_check.h"
 #include "checker/restatement_check.h"
 #include "wire/ouch_messages.h"
@@ -43,9 +44,13 @@ class alignas(64) AccountChecker {
 
   // account_checker_logs.cpp
   void on_stream_event(const StreamEvent& event);
+  void on_limit_event(const StreamEvent& event) { limit_check_.on_control_event(state_, event); }
   void on_break_ordered(bool is_buy, Money value) { state_.replay.order_break(is_buy, value); }
   void on_engine_record(const EngineRecord& record) {
-    engine_log_check_.on_record(state_, record);
+    const Order* const order = engine_log_check_.on_record(state_, record);
+    if (order != nullptr && LimitCheck::is_enabled(state_)) [[unlikely]] {
+      limit_check_.on_record(state_, *order, record, engine_log_check_.get_epoch(record.engine_id));
+    }
     restatement_check_.on_engine_record(state_, record.order_id);
   }
   [[nodiscard]] bool is_awaiting_logs() const;
@@ -109,8 +114,12 @@ class alignas(64) AccountChecker {
     prefetch_line(&restatement_check_);
     prefetch_line(&exposure_check_);
     prefetch_line(&balance_check_);
+    prefetch_line(&limit_check_);
   }
 
+  [[nodiscard]] bool is_view_session(std::uint32_t session_index) const {
+    return session_index == view_session_index_;
+  }
   [[nodiscard]] const AccountState& get_state() const { return state_; }
 
  private:
@@ -134,6 +143,7 @@ class alignas(64) AccountChecker {
   Exposure set_open_quantity(Order& order, Quantity quantity);
   void open_order(Order& order, Quantity quantity, ouch::OrderState state,
                   Money replaced_value = {});
+  void check_limits(const Order& order, const auto& report, Quantity replaced_quantity = 0);
   /// Returns true if `order`, which may be null, has `quantity` open.
   [[nodiscard]] bool check_reduction(const Order* order, OrderId order_id, Quantity quantity,
                                      const char* action) const;
@@ -170,6 +180,7 @@ class alignas(64) AccountChecker {
   alignas(64) RestatementCheck restatement_check_;
   alignas(64) ExposureCheck exposure_check_;
   alignas(64) BalanceCheck balance_check_;
+  alignas(64) LimitCheck limit_check_;
   std::multiset<OrderId> early_order_ids_;
   /// Early orders whose session ended before its restatement. Its login can still take the account.
   std::set<OrderId> abandoned_order_ids_;

@@ -10,6 +10,9 @@ AccountChecker::AccountChecker(ShardState& shard, const AccountConfig& config)
   if (shard.result.starts_at_genesis) {
     state_.replay.set_baseline({config.balance, config.filled}, config.mode);
     state_.has_all_executions = config.filled == Money{};
+    if (config.filled == Money{}) {
+      limit_check_.start_without_positions();
+    }
   }
   if (config.has_automatic_cancels) {
     allow_automatic_cancels();
@@ -22,8 +25,12 @@ void AccountChecker::on_stream_event(const StreamEvent& event) {
     return;
   }
   if (event.type == EventType::kTradeReport) {
-    on_trade_report(event.sequence, event.get_body<TradeReport>());
+    const auto report = event.get_body<TradeReport>();
+    state_.shard.last_trade_times[to_underlying(get_engine_id(report.match_number))] = report.time;
+    limit_check_.on_trade_report(event);
+    on_trade_report(event.sequence, report);
   } else {
+    on_limit_event(event);
     if (event.type == EventType::kTradeBroken) {
       break_check_.on_event(state_, event.get_body<TradeBreak>());
     }
@@ -109,6 +116,7 @@ void AccountChecker::finish_checks() {
   engine_log_check_.finish_checks(state_);
   restatement_check_.finish_checks(state_);
   refusal_check_.finish_checks(state_);
+  limit_check_.finish_checks(state_);
   const bool has_all_breaks = is_continuous_ && balance_check_.has_final_answer() &&
                               !has_omitted_breaks_ && !state_.shard.has_other_clients;
   break_check_.finish_checks(state_, has_all_breaks ? first_order_id_ : OrderId{UINT32_MAX});

@@ -81,9 +81,19 @@ void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderStat
                                           may_reuse_reservation, order.request_index});
 }
 
+void AccountChecker::check_limits(const Order& order, const auto& report,
+                                  Quantity replaced_quantity) {
+  if (LimitCheck::is_enabled(state_)) [[unlikely]] {
+    limit_check_.on_ack(
+        state_, order,
+        {report.symbol, report.timestamp, report.quantity, replaced_quantity, view_epoch_});
+  }
+}
+
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Accepted& report) {
   if (Order* order = acknowledge_order(session_index, report)) {
     open_order(*order, report.quantity, report.state);
+    check_limits(*order, report);
   }
 }
 
@@ -94,6 +104,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
   }
   Order* original = state_.orders.find_order(report.original_order_id);
   const Money replaced_value = original != nullptr ? original->get_open_value() : Money{};
+  const Quantity replaced_quantity = original != nullptr ? original->open_quantity : 0;
   if (original != nullptr && original->state == OrderState::kOpen) {
     order->executed_quantity = original->executed_quantity;
     if (!is_buy(order->side)) {
@@ -113,6 +124,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
                          report.original_order_id);
   }
   open_order(*order, report.quantity, report.state, replaced_value);
+  check_limits(*order, report, replaced_quantity);
 }
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled& report) {

@@ -21,7 +21,12 @@ class AccountSession {
   void on_request(const Request& request) {
     constexpr bool kIsEnter = std::is_same_v<Request, ouch::EnterOrder>;
     if constexpr (kIsEnter || std::is_same_v<Request, ouch::ReplaceOrder>) {
-      if (request.order_id > highest_used_id_) {
+      // A displaced session's resend must not add an order again that has left the table.
+      const bool is_displaced_resend = !kIsEnter && request.order_id <= highest_replace_id_ &&
+                                       !recovery_ && !account_->is_view_session(session_index_);
+      if (request.order_id > highest_used_id_ && !is_displaced_resend) {
+        highest_replace_id_ =
+            kIsEnter ? highest_replace_id_ : std::max(highest_replace_id_, request.order_id);
         // A replace does not always use up its id.
         highest_used_id_ = kIsEnter ? request.order_id : highest_used_id_;
         account_->on_request(session_index_, request);
@@ -81,6 +86,7 @@ class AccountSession {
   AccountChecker* account_;
   std::uint32_t session_index_;
   OrderId highest_used_id_{};
+  OrderId highest_replace_id_{};
   std::unique_ptr<Recovery> recovery_;  // Null once the restatement is complete.
 };
 

@@ -8,6 +8,7 @@
 #include "checker/band_history.h"
 #include "checker/check_result.h"
 #include "checker/execution_matcher.h"
+#include "checker/limit_history.h"
 #include "checker/order_table.h"
 #include "checker/pipeline.h"
 #include "core/decimal.h"
@@ -38,6 +39,8 @@ struct ShardState {
   TradingData trading;
   BandHistory bands;
   CommandHistory commands;
+  LimitHistory limits;
+  std::array<WallTime, 256> last_trade_times{};  // Indexed by EngineId.
   CheckResult result;
   TradeRing trades;
   ExecutionMatcher executions;
@@ -59,6 +62,7 @@ struct alignas(64) AccountState {
   /// A missing execution lowers the gross exposure, but raises one side's net exposure.
   bool has_all_executions = true;
   bool has_range_error = false;
+  bool has_had_limits = false;  // Of its own, that LimitCheck checks.
   // An order that awaits an auction can reserve more than a history shows. The account has had:
   bool has_sell_or_market_order = false;
   bool has_auction_only_order = false;

@@ -19,6 +19,7 @@ constexpr auto kCountFields = std::to_array<std::pair<const char*, std::uint64_t
     {"balance_answer_count", &CheckCounts::balance_answer_count},
     {"restatement_count", &CheckCounts::restatement_count},
     {"balance_reject_count", &CheckCounts::balance_reject_count},
+    {"limited_order_count", &CheckCounts::limited_order_count},
     {"final_reserved_count", &CheckCounts::final_reserved_count},
     {"skipped_check_count", &CheckCounts::skipped_check_count},
 });
@@ -89,7 +90,7 @@ void CheckResult::merge_result(const CheckResult& other) {
 }
 
 const char* get_promise_name(Promise promise) {
-  constexpr std::array kNames{"P1", "P2", "P3", "P4", "P5", "protocol", "wrong_refusal"};
+  constexpr std::array kNames{"P1", "P2", "P3", "P4", "P5", "protocol", "limit", "wrong_refusal"};
   return kNames.at(to_underlying(promise));
 }
 

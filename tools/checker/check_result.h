@@ -18,6 +18,7 @@ enum class Promise : std::uint8_t {
   kDurableAck,    // P4
   kGapRefusal,    // P5
   kProtocol,
+  kLimit,
   kNoWrongRefusal,  // Counted in wrong_refusal_count, not in violation_count.
 };
 
@@ -42,6 +43,7 @@ struct CheckCounts {
   std::uint64_t balance_answer_count = 0;     // Balance answers compared with the replay.
   std::uint64_t restatement_count = 0;
   std::uint64_t balance_reject_count = 0;
+  std::uint64_t limited_order_count = 0;   // Orders compared with the limits at their stamps.
   std::uint64_t final_reserved_count = 0;  // Accounts whose final `reserved` was compared.
   std::uint64_t skipped_check_count = 0;   // Checks that lacked evidence or exceeded a bound.
 
@@ -76,7 +78,7 @@ struct CheckResult {
   }
 };
 
-/// Returns "P1" to "P5", "protocol" or "wrong_refusal".
+/// Returns "P1" to "P5", "protocol", "limit" or "wrong_refusal".
 [[nodiscard]] const char* get_promise_name(Promise promise);
 
 /// Returns one line, such as "P1 account 7 order 12: exposure 100.0001 exceeds ...".

@@ -30,6 +30,9 @@ Result<> Checker::record_history(const std::filesystem::path& directory) {
   for (const EngineSetChange& change : config_.engine_sets) {
     log_writer.write_record({RecordType::kEngineSet, 0, to_bytes(change)});
   }
+  for (const StreamEvent& event : config_.genesis_events) {
+    log_writer.write_record({RecordType::kGenesisEvent, 0, to_bytes(event)});
+  }
   const ConfigRecord record{config_.start_sequence,
                             static_cast<std::uint16_t>(config_.shard_count),
                             static_cast<std::uint16_t>(config_.engine_count),

@@ -27,6 +27,8 @@ struct CheckerConfig {
   std::vector<AccountConfig> accounts;
   /// At genesis. An account that is not listed has all engines.
   std::vector<EngineSetChange> engine_sets;
+  /// The listings, limits and firms at genesis, as events with sequence 0.
+  std::vector<StreamEvent> genesis_events;
   /// The first stream event to be fed is `start_sequence` + 1.
   Sequence start_sequence{};
   /// If false, each account's first balance answer replaces its genesis amounts, so clients should

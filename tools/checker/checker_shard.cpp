@@ -53,6 +53,7 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
     for (const EngineSetChange& change : config.engine_sets) {
       accounts_->add_engine_set(change);
     }
+    accounts_->add_genesis_events(config.genesis_events);
   }
 }
 

@@ -19,7 +19,7 @@ const char* describe_broken_rule(EngineRecordType type) {
 
 }  // namespace
 
-void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record) {
+const Order* EngineLogCheck::on_record(AccountState& account, const EngineRecord& record) {
   const std::size_t engine_index = to_underlying(record.engine_id);
   if (engine_index >= fences_.size()) {
     fences_.resize(std::max(engine_index + 1, account.shard.engine_count));
@@ -34,7 +34,7 @@ void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record
   } else if (record.type != EngineRecordType::kFence) {
     EngineRecord expanded = record;
     expanded.epoch = EpochTag{record.epoch}.expand(fence.epoch);
-    on_order_record(account, expanded, fence);
+    return on_order_record(account, expanded, fence);
   } else if (record.epoch > fence.epoch) {
     fence = {record.epoch, record.gateway_id};
     removed_engines_ &= ~engine;
@@ -43,31 +43,32 @@ void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record
     account.add_violation(Promise::kSingleOwner, {}, "gateways {} and {} both hold epoch {}",
                           fence.gateway_id, record.gateway_id, record.epoch);
   }
+  return nullptr;
 }
 
-void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& record,
-                                     const Fence& fence) {
+const Order* EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& record,
+                                             const Fence& fence) {
   Order* order = account.orders.find_order(record.order_id);
   if (order == nullptr) {
-    return;
+    return nullptr;
   }
   if (record.type > EngineRecordType::kFence) {
     stale_requests_[order->id] = {record, fence};
-    return;
+    return nullptr;
   }
   const bool is_enter = record.type == EngineRecordType::kEnter;
   const bool has_equal_terms = order->quantity == record.quantity && order->price == record.price &&
                                is_enter == (order->original_id == OrderId{});
   if (!has_equal_terms && !order->is_ambiguous) {
-    return;
+    return nullptr;
   }
   if (fence != Fence{record.epoch, record.gateway_id} || record.epoch < order->minimum_epoch) {
     stale_requests_[order->id] = {record, fence};
-    return;
+    return nullptr;
   }
   const std::uint8_t id_series = account.get_id_series(record.epoch);
   if (id_series < order->id_series && !order->is_ambiguous) {
-    return;  // The record is of an earlier day's order.
+    return nullptr;  // The record is of an earlier day's order.
   }
   // An order from before this history has request_index 0 and counts as logged from the start.
   if (order->is_logged && is_enter && !order->is_ambiguous && order->request_index != 0 &&
@@ -84,6 +85,7 @@ void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& 
   order->id_series = id_series;
   account.spent_epoch = std::max(account.spent_epoch, record.epoch);
   check_gap_refusal(account, *order);
+  return order;
 }
 
 void EngineLogCheck::prune_stale_requests(AccountState& account) {

@@ -12,7 +12,12 @@ namespace kestrel::history {
 /// set. No other engine has an earlier owner.
 class EngineLogCheck {
  public:
-  void on_record(AccountState& account, const EngineRecord& record);
+  /// Returns the order that `record` has logged under a valid epoch, or null.
+  const Order* on_record(AccountState& account, const EngineRecord& record);
+  /// A record of `engine_id` has been read.
+  [[nodiscard]] Epoch get_epoch(EngineId engine_id) const {
+    return fences_[to_underlying(engine_id)].epoch;
+  }
   /// Assumes that the fences are inline, because reading their address would miss the cache.
   void prefetch_fence(EngineId engine_id) const {
     const auto* const address = reinterpret_cast<const std::byte*>(&fences_);
@@ -38,7 +43,8 @@ class EngineLogCheck {
     Fence fence;
   };
 
-  void on_order_record(AccountState& account, const EngineRecord& record, const Fence& fence);
+  const Order* on_order_record(AccountState& account, const EngineRecord& record,
+                               const Fence& fence);
   /// Returns whether the engine at `index` may still accept an epoch below the one that has spent.
   [[nodiscard]] bool is_unfenced(const AccountState& account, std::size_t index) const;
   void report_unlogged_order(const AccountState& account, const Order& order) const;

@@ -38,6 +38,10 @@ class EngineRules {
     }
   }
 
+  [[nodiscard]] Sequence get_stamp_sequence(GatewayId gateway_id) const {
+    return stamps_.at(to_underlying(gateway_id)).value_or(Stamp{}).sequence;
+  }
+
   /// `order` is an Enter or a Replace. A Replace does not name its instrument.
   [[nodiscard]] std::optional<EngineRecordType> find_broken_rule(const EngineRecord& order,
                                                                  InstrumentId instrument_id,

@@ -12,8 +12,9 @@
 
 namespace kestrel::history {
 
-inline constexpr std::uint32_t kHistoryVersion = 2;
-/// Version 1 differs only in having no EngineRecordType::kCommand or kRemoval.
+inline constexpr std::uint32_t kHistoryVersion = 3;
+/// Version 2 has no kGenesisEvent or EngineRecord::stamp_sequence, and version 1 also no
+/// EngineRecordType::kCommand or kRemoval.
 inline constexpr std::uint32_t kMinHistoryVersion = 1;
 
 enum class RecordType : std::uint16_t {
@@ -27,6 +28,7 @@ enum class RecordType : std::uint16_t {
   kBatchPublished,
   kStreamSkip,
   kEngineSet,
+  kGenesisEvent,
   // In a client file.
   kSessionStart = 32,
   kSessionEnd,

@@ -29,6 +29,7 @@ struct EngineRecord {
   Quantity quantity = 0;
   Price price{};  // 0 for a market order.
   Price reserve_price{};
+  Sequence stamp_sequence{};  // Of an Enter or Replace; 0 if unknown.
 };
 
 enum class LogSource : std::uint8_t { kStream, kEngineLogs };

@@ -30,6 +30,7 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
   const auto convert_order = [&](EngineRecordType type, const auto& request,
                                  InstrumentId instrument_id) {
     EngineRecord record = make_order_record(type, engine_id, gateway_id, request);
+    record.stamp_sequence = rules.get_stamp_sequence(gateway_id);
     record.type = rules.find_broken_rule(record, instrument_id, time).value_or(type);
     return record;
   };
@@ -91,6 +92,9 @@ LogRouter::LogRouter(const CheckerConfig& config)
       queues_(config.shard_count),
       stream_check_{config.start_sequence, config.starts_at_genesis},
       has_other_clients_{config.has_other_clients} {
+  if (config.starts_at_genesis) {
+    firm_credit_check_.emplace(config);
+  }
   for (const AccountConfig& account : config.accounts) {
     KESTREL_ASSERT(account.shard_index < config.shard_count, "shard_index {}", account.shard_index);
     if (account_indexes_.find_index(account.id) == kNoAccountIndex) {
@@ -104,6 +108,9 @@ void LogRouter::on_stream_event(const StreamEvent& event) {
   writer_.write_record({RecordType::kStreamEvent, 0, to_bytes(event)});
   ++result_.counts.stream_event_count;
   stream_check_.on_event(event, result_);
+  if (event.type != EventType::kTradeReport && firm_credit_check_) {
+    firm_credit_check_->on_event(event, result_);
+  }
   if (event.account_id == kNoAccount) {
     for (LogBatch& batch : batches_) {
       batch.stream_events.push_back(event);
@@ -118,6 +125,7 @@ void LogRouter::skip_stream_through(Sequence sequence) {
   if (sequence > get_stream_sequence()) {
     writer_.write_record({RecordType::kStreamSkip, 0, to_bytes(sequence)});
     stream_check_.skip_through(sequence);
+    firm_credit_check_.reset();
     count_record();
   }
 }

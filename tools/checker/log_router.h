@@ -2,12 +2,14 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "checker/check_result.h"
 #include "checker/checker_config.h"
 #include "checker/engine_rules.h"
+#include "checker/firm_credit_check.h"
 #include "checker/history_file.h"
 #include "checker/log_queue.h"
 #include "checker/stream_check.h"
@@ -66,6 +68,7 @@ class LogRouter {
   std::size_t unpublished_count_ = 0;
   bool is_batch_announced_ = false;
   StreamCheck stream_check_;
+  std::optional<FirmCreditCheck> firm_credit_check_;
   bool has_other_clients_;
   std::array<EngineRules, kMaxEngineCount> engine_rules_;
   CheckResult result_;

@@ -70,6 +70,21 @@ void ShardAccounts::add_engine_set(const EngineSetChange& change) {
   state_.engine_sets[change.account_id][change.void_epoch] = change.engines;
 }
 
+void ShardAccounts::add_genesis_events(std::span<const StreamEvent> events) {
+  std::ranges::for_each(events, std::bind_front(&ShardAccounts::apply_limit_event, this));
+}
+
+void ShardAccounts::apply_limit_event(const StreamEvent& event) {
+  const AccountId account_id = event.type == EventType::kPositionLimitSet
+                                   ? event.get_body<PositionLimit>().account_id
+                                   : event.account_id;
+  if (account_id == kNoAccount) {
+    state_.limits.on_event(event);
+  } else if (const AccountEntry* const entry = accounts_by_id_.find(compute_key(account_id))) {
+    entry->account->on_limit_event(event);
+  }
+}
+
 void ShardAccounts::apply_messages(std::span<const ClientMessage> messages) {
   const auto read_hint = [&](std::size_t index) {
     const ClientMessage& message = messages[index];
@@ -182,8 +197,10 @@ void ShardAccounts::apply_events(std::span<const StreamEvent> events) {
 
 void ShardAccounts::apply_event(const StreamEvent& event) {
   if (event.account_id != kNoAccount) {
-    find_or_add_account(event.account_id).on_stream_event(event);
-  } else if (event.type == EventType::kMarketChanged) {
+    return find_or_add_account(event.account_id).on_stream_event(event);
+  }
+  apply_limit_event(event);
+  if (event.type == EventType::kMarketChanged) {
     const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
     state_.expiry_end_sequence = is_open ? event.sequence : kMaxSequence;
     state_.day_number = event.get_body<MarketState>().day_number;

@@ -24,6 +24,8 @@ class ShardAccounts {
   void end_session(SessionId session_id);
 
   void add_engine_set(const EngineSetChange& change);
+  /// Ignores the events of accounts that this shard lacks.
+  void add_genesis_events(std::span<const StreamEvent> events);
   void apply_messages(std::span<const ClientMessage> messages);
   void apply_log_batch(const LogBatch& batch);
 
@@ -56,6 +58,7 @@ class ShardAccounts {
   void apply_engine_records(std::span<const EngineRecord> records);
   void apply_events(std::span<const StreamEvent> events);
   void apply_event(const StreamEvent& event);
+  void apply_limit_event(const StreamEvent& event);
   void apply_firm_change(const StreamEvent& event);
   void apply_status(const StreamEvent& event);
 

@@ -7,6 +7,9 @@
 namespace kestrel::history {
 namespace {
 
+/// An EngineRecord of format version 1 or 2.
+using UnstampedRecord = std::array<std::byte, offsetof(EngineRecord, stamp_sequence)>;
+
 struct ClientFile {
   HistoryReader reader;
   std::uint32_t session_count = 0;
@@ -45,6 +48,11 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
        record = reader.read_record()) {
     engine_sets.push_back(load_value<EngineSetChange>(record->payload));
   }
+  std::vector<StreamEvent> genesis_events;
+  for (; record && is_record<StreamEvent>(*record, RecordType::kGenesisEvent);
+       record = reader.read_record()) {
+    genesis_events.push_back(load_value<StreamEvent>(record->payload));
+  }
   KESTREL_RETURN_IF_ERROR(record);
   if (!is_record<ConfigRecord>(*record, RecordType::kConfig)) {
     return make_record_error(reader, *record);
@@ -58,6 +66,7 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
                        .engine_count = fields.engine_count,
                        .accounts = std::move(accounts),
                        .engine_sets = std::move(engine_sets),
+                       .genesis_events = std::move(genesis_events),
                        .start_sequence = fields.start_sequence,
                        .starts_at_genesis = fields.starts_at_genesis != 0,
                        .has_stream = fields.has_stream != 0,
@@ -71,8 +80,16 @@ Result<bool> replay_log_batch(HistoryReader& reader, LogRouter& router) {
     const Result<Record> record = reader.read_record();
     KESTREL_RETURN_IF_ERROR(record);
     const Bytes payload = record->payload;
-    if (is_record<EngineRecord>(*record, RecordType::kEngineRecord)) {
-      router.on_engine_record(load_value<EngineRecord>(payload));
+    if (is_record<EngineRecord>(*record, RecordType::kEngineRecord) ||
+        is_record<UnstampedRecord>(*record, RecordType::kEngineRecord)) {
+      std::array<std::byte, sizeof(EngineRecord)> bytes{};
+      std::ranges::copy(payload, bytes.begin());
+      const auto engine_record = load_value<EngineRecord>(bytes);
+      if (to_underlying(engine_record.engine_id) >= kMaxEngineCount) {
+        return reader.make_corruption_error(
+            fmt::format("invalid engine_id {}", engine_record.engine_id));
+      }
+      router.on_engine_record(engine_record);
     } else if (is_record<StreamEvent>(*record, RecordType::kStreamEvent)) {
       router.on_stream_event(load_value<StreamEvent>(payload));
     } else if (is_record<Sequence>(*record, RecordType::kStreamSkip)) {

@@ -13,6 +13,23 @@ TEST_P(Scenario, StaleOrderThatIsRejectedPasses) {
   expect_findings({});
 }
 
+TEST_P(Scenario, DisplacedSessionMayResendAReplaceThatHasLeftTheTable) {
+  log_in();
+  const SessionId displaced_id = session_id_;
+  accept_order(1, {});
+  send_order(2, {.original_id = 1});
+  log_order(2, epoch_);
+  send_cancel(2);
+  log_in(/*client_id=*/1);
+  for (std::uint32_t id = 3; id < 40; ++id) {
+    send_order(id, {});
+  }
+  session_id_ = displaced_id;
+  send_order(2, {.original_id = 1});
+  receive_ack(2);
+  expect_findings({});
+}
+
 TEST_P(Scenario, AckUnderAFencedEpochIsCaught) {
   log_in();
   send_order(1, {});

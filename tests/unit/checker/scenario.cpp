@@ -78,6 +78,7 @@ void Scenario::log_order(std::uint32_t id, Epoch epoch) {
     request.order_id = OrderId{id};
     request.quantity = order.quantity;
     request.price = Price{order.price};
+    request.reserve_price = request.price;
     log_message(order.engine_index, epoch, to_bytes(request));
   };
   order.original_id == 0 ? log_request(EnterRequest{}) : log_request(ReplaceRequest{});
@@ -87,6 +88,7 @@ TradeReport Scenario::make_trade(std::uint32_t id, Quantity quantity, std::uint3
                                  std::uint32_t reserve_price) {
   const TestOrder& order = orders_.at(id);
   return {.match_number = MatchNumber{++match_count_},
+          .time = wall_time_,
           .order_id = OrderId{id},
           .quantity = quantity,
           .price = Price{price},
@@ -117,7 +119,8 @@ void Scenario::start_session(std::uint32_t client_id) {
 
 ouch::Accepted Scenario::make_accepted(std::uint32_t id, Quantity quantity) {
   const TestOrder& order = orders_.at(id);
-  return {.order_id = OrderId{id},
+  return {.timestamp = ouch::to_timestamp(wall_time_),
+          .order_id = OrderId{id},
           .side = order.side,
           .quantity = quantity,
           .symbol = ouch::kBlankSymbol,
@@ -173,8 +176,9 @@ void Scenario::receive_ack(std::uint32_t id, std::optional<Quantity> quantity) {
   if (order.original_id == 0) {
     feed_message(make_accepted(id, open_quantity));
   } else {
-    feed_message(ouch::Replaced{0, OrderId{order.original_id}, OrderId{id}, order.side,
-                                open_quantity, ouch::kBlankSymbol, order.price});
+    feed_message(ouch::Replaced{ouch::to_timestamp(wall_time_), OrderId{order.original_id},
+                                OrderId{id}, order.side, open_quantity, ouch::kBlankSymbol,
+                                order.price});
   }
 }
 

@@ -102,6 +102,7 @@ class Scenario : public ScratchFilesTest, public testing::WithParamInterface<Log
   Epoch epoch_{};
   Sequence sequence_{};
   LogTime log_time_;
+  WallTime wall_time_{24h};  // Of acks and trades.
   std::uint8_t fenced_engine_count_ = 2;
   std::uint64_t match_count_ = 0;
   std::map<AccountId, Sequence> last_sequences_;
