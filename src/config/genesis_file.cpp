@@ -16,8 +16,9 @@ namespace {
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
 // ancestor generations. Version 6 appends the day's start time, and version 7 a count and the
-// reference events. Version 8 appends the rule version, a count and the last trades. A genesis is
-// written in the oldest version from 4 that holds it, so that its fingerprint stays the same.
+// reference events. Version 8 appends the rule version, and the last trades and the owners, each
+// after a count. A genesis is written in the oldest version from 4 that holds it, so that its
+// fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
 constexpr std::uint64_t kFormatVersion = 8;
@@ -171,6 +172,8 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, to_bytes(genesis.rule_version));
     append_raw(body, to_bytes(get_count(genesis.last_trades)));
     append_raw(body, std::as_bytes(std::span{genesis.last_trades}));
+    append_raw(body, to_bytes(get_count(genesis.owners)));
+    append_raw(body, std::as_bytes(std::span{genesis.owners}));
   }
   return body;
 }
@@ -216,7 +219,8 @@ class BodyDecoder {
            (!has_day_start_time_ || consume_element(genesis.day_start_time)) &&
            (!has_events_ || consume_list(genesis.reference_events)) &&
            (!has_rule_version_ ||
-            (consume_element(genesis.rule_version) && consume_list(genesis.last_trades))) &&
+            (consume_element(genesis.rule_version) && consume_list(genesis.last_trades) &&
+             consume_list(genesis.owners))) &&
            bytes_.empty();
   }
 

@@ -164,6 +164,14 @@ struct GenesisEvent {
   bool operator==(const GenesisEvent&) const = default;
 };
 
+/// The last login that took an account before a generation.
+struct GenesisOwner {
+  AccountId account_id{};
+  std::uint32_t padding = 0;
+  Sequence sequence{};    // At which it took effect.
+  std::uint64_t run = 0;  // Of a numbered login; else 0.
+};
+
 /// The state before the first stream event of a generation. Every node starts from an equal copy.
 struct Genesis {
   std::uint8_t generation = 0;
@@ -192,7 +200,8 @@ struct Genesis {
   /// `first_counted_generation`.
   RuleVersion rule_version = kCurrentRuleVersion;
   std::vector<LastTrade>
-      last_trades;  // Indexed by InstrumentId. Requires RuleVersion::kRelease041.
+      last_trades;                   // Indexed by InstrumentId. Requires RuleVersion::kRelease041.
+  std::vector<GenesisOwner> owners;  // Ascending by account. Requires RuleVersion::kRelease041.
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };

@@ -266,6 +266,10 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
        .rule_version = std::max(context.genesis.rule_version, result.log_end.context.rule_version),
        .is_restore = options.is_restore});
   requests.copy_to_genesis(genesis);
+  if (genesis.rule_version >= RuleVersion::kRelease041) {
+    genesis.owners =
+        service.get_sequencer().get_login_records().list_owners(context.genesis.owners);
+  }
   genesis.previous_last_sequences = context.genesis.previous_last_sequences;
   genesis.previous_last_sequences.push_back(result.last_sequence);
   genesis.empty_ancestor_generations = context.genesis.empty_ancestor_generations;

@@ -22,6 +22,8 @@ class AccountGrants {
   [[nodiscard]] AcquireReply decide_renewal(GatewayId gateway_id, const RenewalRequest& request);
   [[nodiscard]] AcquireReply decide_acquire(GatewayId gateway_id, const AcquireRequest& request);
 
+  [[nodiscard]] const LoginRecords& get_login_records() const { return login_records_; }
+
   /// Applies a login from the log of a release before 0.4.0.
   [[nodiscard]] TokenAcquireReply replay_login(GatewayId gateway_id,
                                                const LoginAcquireRequest& request,

@@ -32,6 +32,15 @@ class AccountMap {
     }
   }
 
+  /// Visits the accounts in ascending order.
+  void visit_entries(auto&& visitor) const {
+    for (const auto& [number, page] : pages_) {
+      for (const auto& [account_id, value] : page) {
+        visitor(account_id, value);
+      }
+    }
+  }
+
   [[nodiscard]] bool is_empty() const { return pages_.empty(); }
 
   /// Stores the first `value_size` bytes of each value, which lets it end with padding.

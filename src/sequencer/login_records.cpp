@@ -1,5 +1,8 @@
 #include "sequencer/login_records.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace kestrel {
 
 RequestStatus LoginRecords::check_login(const ConditionalLoginRequest& request) const {
@@ -38,6 +41,19 @@ void LoginRecords::copy_displaced_run(const ConditionalLoginRequest& request,
 LoginOrdinal LoginRecords::get_last_ordinal(AccountId account_id) const {
   const Record* const record = records_.find_value(account_id);
   return record == nullptr ? LoginOrdinal{} : record->ordinal;
+}
+
+std::vector<GenesisOwner> LoginRecords::list_owners(
+    std::span<const GenesisOwner> earlier_owners) const {
+  std::vector<GenesisOwner> current_owners;
+  records_.visit_entries([&](AccountId account_id, const Record& record) {
+    current_owners.push_back(
+        {.account_id = account_id, .sequence = record.sequence, .run = record.run});
+  });
+  std::vector<GenesisOwner> owners;
+  std::ranges::set_union(current_owners, earlier_owners, std::back_inserter(owners), {},
+                         &GenesisOwner::account_id, &GenesisOwner::account_id);
+  return owners;
 }
 
 }  // namespace kestrel

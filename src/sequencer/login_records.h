@@ -1,5 +1,9 @@
 #pragma once
 
+#include <span>
+#include <vector>
+
+#include "core/reference_data.h"
 #include "sequencer/account_map.h"
 #include "sequencer/earlier_runs.h"
 #include "wire/login_messages.h"
@@ -20,6 +24,10 @@ class LoginRecords {
   void copy_displaced_run(const ConditionalLoginRequest& request, EarlierRuns& earlier_runs) const;
   /// Returns 0 if no login has taken the account.
   [[nodiscard]] LoginOrdinal get_last_ordinal(AccountId account_id) const;
+  /// Returns the owners for the next genesis. An account without a login keeps its entry of
+  /// `earlier_owners`, which are those of this generation's genesis.
+  [[nodiscard]] std::vector<GenesisOwner> list_owners(
+      std::span<const GenesisOwner> earlier_owners) const;
 
   [[nodiscard]] bool is_empty() const { return records_.is_empty(); }
   void save_state(CheckpointWriter& checkpoint) const { records_.save_entries(checkpoint); }

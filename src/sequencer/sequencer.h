@@ -38,6 +38,9 @@ class Sequencer final : public Service {
 
   [[nodiscard]] const ExchangeState& get_state() const { return state_; }
   [[nodiscard]] const RequestLog& get_request_log() const { return admin_.get_request_log(); }
+  [[nodiscard]] const LoginRecords& get_login_records() const {
+    return grants_.get_login_records();
+  }
   [[nodiscard]] const AdminProcessor& get_admin_processor() const { return admin_; }
   /// Ignores a malformed kOutcomeRequest. Changes no state.
   void answer_outcome_request(const Datagram& datagram, Transport& transport) const;

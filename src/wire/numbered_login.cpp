@@ -8,6 +8,7 @@
 namespace kestrel::soup {
 namespace {
 
+constexpr std::string_view kLoginSequencePrefix = "login_sequence=";
 constexpr std::string_view kRunDigits = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
 
 /// Removes a decimal field and its separator from `text`. Returns whether the field is valid.
@@ -41,11 +42,28 @@ std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request) 
   return login;
 }
 
+std::string encode_login_sequence(Sequence sequence) {
+  return fmt::format("{}{}", kLoginSequencePrefix, to_underlying(sequence));
+}
+
+std::optional<Sequence> decode_login_sequence(std::string_view text) {
+  if (!text.starts_with(kLoginSequencePrefix)) {
+    return std::nullopt;
+  }
+  text.remove_prefix(kLoginSequencePrefix.size());
+  std::uint64_t sequence = 0;
+  return consume_field(text, sequence) ? std::optional{Sequence{sequence}} : std::nullopt;
+}
+
 std::string encode_grant(const Grant& grant) {
   std::string suffix =
       grant.account_id == kNoAccount ? "" : fmt::format(",{}", to_underlying(grant.account_id));
   if (grant.login_generation) {
     suffix += fmt::format(",{}", *grant.login_generation);
+  }
+  if (grant.login_sequence) {
+    suffix += fmt::format("{},{}", grant.login_generation ? "" : ",",
+                          to_underlying(*grant.login_sequence));
   }
   return fmt::format("{}{},{},{}{}", kGrantPrefix, grant.account_index, to_underlying(grant.epoch),
                      to_underlying(grant.prior_epoch), suffix);
@@ -64,12 +82,18 @@ std::optional<Grant> decode_grant(std::string_view text) {
     return std::nullopt;
   }
   std::uint32_t account_id = 0;
-  const bool has_account_id = consume_field(text, account_id);
+  const bool has_account_id =
+      consume_field(text, account_id) && AccountId{account_id} != kNoAccount;
   std::uint8_t generation = 0;
   const bool has_generation = has_account_id && consume_field(text, generation);
-  return Grant{account_index, Epoch{epoch}, Epoch{prior_epoch},
+  std::uint64_t sequence = 0;
+  const bool has_sequence = has_account_id && consume_field(text, sequence);
+  return Grant{account_index,
+               Epoch{epoch},
+               Epoch{prior_epoch},
                has_account_id ? AccountId{account_id} : kNoAccount,
-               has_generation ? std::optional{generation} : std::nullopt};
+               has_generation ? std::optional{generation} : std::nullopt,
+               has_sequence ? std::optional{Sequence{sequence}} : std::nullopt};
 }
 
 }  // namespace kestrel::soup

@@ -35,6 +35,7 @@ struct Grant {
   Epoch prior_epoch{};  // Before the first of the consecutive logins with this client token.
   AccountId account_id = kNoAccount;
   std::optional<std::uint8_t> login_generation;  // Login::creation_generation. Needs `account_id`.
+  std::optional<Sequence> login_sequence;        // The login took its accounts after it. Likewise.
 
   bool operator==(const Grant&) const = default;
 };
@@ -43,8 +44,15 @@ inline constexpr std::string_view kGrantPrefix = "grant=";
 /// The text of a debug packet before the End of Session of a login that was disabled.
 inline constexpr std::string_view kLoginDisabledText = "login_disabled";
 
+/// Returns the text of a reconnect's debug packet, `login_sequence=N`, which repeats
+/// Grant::login_sequence of the last accepted login.
+[[nodiscard]] std::string encode_login_sequence(Sequence sequence);
+/// Returns std::nullopt if `text` is no such packet.
+[[nodiscard]] std::optional<Sequence> decode_login_sequence(std::string_view text);
+
 /// Returns the text of the debug packet, in decimal:
-/// `grant=INDEX,EPOCH,PRIOR_EPOCH[,ACCOUNT_ID[,LOGIN_GENERATION]]`.
+/// `grant=INDEX,EPOCH,PRIOR_EPOCH[,ACCOUNT_ID[,LOGIN_GENERATION[,LOGIN_SEQUENCE]]]`. An unknown
+/// LOGIN_GENERATION is empty.
 [[nodiscard]] std::string encode_grant(const Grant& grant);
 /// Returns std::nullopt if `text` is not a well-formed grant. Ignores any further fields.
 [[nodiscard]] std::optional<Grant> decode_grant(std::string_view text);

@@ -4,7 +4,7 @@ import pytest
 
 from kestrel_client import Executed, Modified, StopReason
 from kestrel_client.messages import ModifyOrder
-from support.recovery import start_new_generation
+from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.scripted_client import CppClient, PythonClient
 from support.session import get_credentials, open_session, send_login
@@ -226,14 +226,29 @@ def test_client_gets_each_execution_of_two_generations_after_a_skipped_number(cl
             assert list(map(int, counts)) == expected_counts[seen_count:]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/reconnect-after-generation.md")
-def test_client_that_missed_its_loss_stops_in_a_new_generation(cluster, client):
-    cluster.gateways[0].kill()
-    open_session(cluster, 1, gateway_index=1)
-    cluster.run_command("down")
-    start_new_generation(cluster)
+def skip_system_events(client):
     while (event := client.run_command("next_event")) == "system_event":
         pass
-    if not event.startswith("stopped"):
-        pytest.fail(f"the client continued with {event!r}")
+    return event
+
+
+@pytest.mark.parametrize("recovery", ["one generation", "two generations", "restore"])
+def test_client_that_missed_its_loss_stops_in_a_new_generation(cluster, client, tmp_path, recovery):
+    cluster.gateways[0].kill()
+    open_session(cluster, 1, gateway_index=1)
+    if recovery == "restore":
+        cluster.run_command("backup", tmp_path / "backup")
+        restore_backup(cluster, tmp_path / "backup")
+    for _ in range({"one generation": 1, "two generations": 2}.get(recovery, 0)):
+        cluster.run_command("down")
+        start_new_generation(cluster)
+    assert skip_system_events(client) == SESSION_ENDED
+
+
+def test_client_that_took_its_account_after_the_backup_keeps_it(cluster, create_client, tmp_path):
+    open_session(cluster, 1)
+    cluster.run_command("backup", tmp_path / "backup")
+    client = create_client()
+    client.expect_events("system_event", READY)
+    restore_backup(cluster, tmp_path / "backup")
+    assert skip_system_events(client).startswith("ready")

@@ -284,6 +284,9 @@ bool ClientSession::apply_grants() {
     if (accounts_[index].get_grant() && !login_grants_[index]) {
       moved_indexes_.insert(index);
     }
+    if (const auto& grant = login_grants_[index]) {
+      login_sequence_ = grant->login_sequence;
+    }
     accounts_[index].apply_grant(login_grants_[index], has_cancel_on_disconnect_);
   }
   if (!requested_gateway_index_) {  // Otherwise the request is newer than this login.

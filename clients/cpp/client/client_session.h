@@ -243,6 +243,7 @@ class ClientSession {
   std::uint64_t login_number_ = 0;          // Of the newest login that was not a resume.
   std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
   std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
+  std::optional<Sequence> login_sequence_;                // Of the newest session's grants.
   /// The accounts, used or not, that another client has taken since the last takeover. A reconnect
   /// excludes them, because the sequencer of a new generation does not know that client's login.
   std::set<std::size_t> moved_indexes_;

@@ -137,6 +137,9 @@ void ClientSession::open_connection(MonotonicTime now) {
     writer_.append_debug(
         fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
   }
+  if (!can_resume_session() && !is_takeover_pending_ && login_sequence_) {
+    writer_.append_debug(soup::encode_login_sequence(*login_sequence_));
+  }
   transport_.connect(gateway_index_);
 }
 

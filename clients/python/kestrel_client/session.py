@@ -62,6 +62,8 @@ class Session:
         self._login_number = 0  # Of the newest login that was not a resume.
         self._session_login_number = 0  # Of the login that started the session of `_position`.
         self._login_grants: dict[int, soup.Grant] = {}  # By account index, for Login Accepted.
+        self._pending_login_sequence = b""  # Of those grants.
+        self._login_sequence = b""  # Of the newest session's grants.
         # The accounts, used or not, that another client has taken since the last takeover. A
         # reconnect excludes them, because the sequencer of a new generation lacks that login.
         self._moved_indexes: set[int] = set()
@@ -240,6 +242,7 @@ class Session:
         if payload.startswith(soup.GRANT_PREFIX):
             grant = soup.decode_grant(payload)
             self._login_grants[grant.account_index] = grant
+            self._pending_login_sequence = soup.decode_login_sequence(payload)
 
     def _on_login_accepted(self, position: soup.SessionPosition) -> None:
         is_resumed = self._can_resume()
@@ -272,6 +275,7 @@ class Session:
     def _apply_grants(self) -> bool:
         """Return whether the new session has an account that the application uses."""
         self._session_login_number = self._login_number
+        self._login_sequence = self._pending_login_sequence
         if self.is_takeover_pending:
             self._moved_indexes.clear()
         self.is_takeover_pending = False
@@ -383,6 +387,9 @@ class Session:
         if not self._can_resume() and not self.is_takeover_pending and self._moved_indexes:
             indexes = ",".join(map(str, sorted(self._moved_indexes))).encode()
             packet = soup.encode_packet(soup.DEBUG, soup.EXCLUDE_ACCOUNTS + indexes)
+            self._connection.output += packet
+        if not self._can_resume() and not self.is_takeover_pending and self._login_sequence:
+            packet = soup.encode_packet(soup.DEBUG, soup.LOGIN_SEQUENCE + self._login_sequence)
             self._connection.output += packet
         self._connection.flush()
         self._reader = soup.PacketReader()

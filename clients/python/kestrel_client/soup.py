@@ -26,6 +26,7 @@ SESSION_UNAVAILABLE = b"S"
 REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
 REPORT_STATUS = b"report_status"  # Requests TradingStatus reports.
 EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
+LOGIN_SEQUENCE = b"login_sequence="  # Starts a reconnect's copy of `decode_login_sequence`.
 GRANT_PREFIX = b"grant="
 HEARTBEAT_INTERVAL_PREFIX = b"heartbeat_interval_ms="
 LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
@@ -91,6 +92,12 @@ def decode_grant(payload: bytes) -> Grant:
     if len(values) < 3:
         raise DecodeError(f"grant packet {payload!r} is malformed")
     return Grant(*map(int, values))
+
+
+def decode_login_sequence(payload: bytes) -> bytes:
+    """Return the digits of a grant packet's LOGIN_SEQUENCE, or b"" if it has none."""
+    digits = b"".join(payload.split(b",")[5:6])
+    return digits if digits.isdigit() and len(digits) <= 20 else b""
 
 
 def encode_text(name: str, text: str, size: int) -> bytes:

@@ -1,5 +1,6 @@
 #include "gateway/login/pending_login.h"
 
+#include <algorithm>
 #include <charconv>
 #include <string_view>
 
@@ -53,6 +54,8 @@ void PendingLogin::add_early_packet(const soup::Packet& packet) {
       client_token = parse_client_token(text.substr(soup::kClientTokenPrefix.size()));
     } else if (text.starts_with(soup::kExcludeAccountsPrefix) && !excluded_indexes) {
       excluded_indexes = parse_account_indexes(text.substr(soup::kExcludeAccountsPrefix.size()));
+    } else if (!previous_login_sequence) {
+      previous_login_sequence = soup::decode_login_sequence(text);
     }
   }
 }
@@ -62,6 +65,24 @@ LoginTerms PendingLogin::make_terms() const {
           .expected_epoch = is_conditional() ? Epoch{request.sequence_number} : Epoch{},
           .client_token = client_token.value_or(0),
           .numbering = numbering.value_or(soup::NumberedLogin{})};
+}
+
+// A client whose login follows the owner's took the account in history that the genesis lacks.
+AccountIndexSet PendingLogin::select_excluded_accounts(std::span<const AccountId> account_ids,
+                                                       const Genesis& genesis) const {
+  AccountIndexSet indexes = excluded_indexes.value_or(AccountIndexSet{});
+  if (!numbering || !numbering->is_reconnect || !previous_login_sequence) {
+    return indexes;
+  }
+  for (std::size_t index = 0; index < account_ids.size(); ++index) {
+    const auto owner =
+        std::ranges::lower_bound(genesis.owners, account_ids[index], {}, &GenesisOwner::account_id);
+    if (owner != genesis.owners.end() && owner->account_id == account_ids[index] &&
+        owner->run != numbering->run && owner->sequence > *previous_login_sequence) {
+      indexes.set(index);
+    }
+  }
+  return indexes;
 }
 
 }  // namespace kestrel::gateway

@@ -2,7 +2,9 @@
 
 #include <list>
 #include <optional>
+#include <span>
 
+#include "core/reference_data.h"
 #include "gateway/account_port.h"
 #include "stream/client/barrier_client.h"
 #include "wire/numbered_login.h"
@@ -27,6 +29,10 @@ struct PendingLogin {
     return request.session_name != soup::kBlankSessionName && !is_conditional() && !numbering;
   }
   [[nodiscard]] LoginTerms make_terms() const;
+  /// Returns the accounts that this login must leave with their owners: those that its client has
+  /// named, and those that it lost before this generation, whether it knows that or not.
+  [[nodiscard]] AccountIndexSet select_excluded_accounts(std::span<const AccountId> account_ids,
+                                                         const Genesis& genesis) const;
 
   soup::LoginRequest request;
   std::optional<soup::NumberedLogin> numbering;
@@ -45,6 +51,7 @@ struct PendingLogin {
   // Each is of the first such debug packet, and outlasts a discard of `early_packets`.
   std::optional<std::uint64_t> client_token;
   std::optional<AccountIndexSet> excluded_indexes;
+  std::optional<Sequence> previous_login_sequence;
 };
 
 using LoginIterator = std::list<PendingLogin>::iterator;

@@ -149,8 +149,9 @@ void Ownership::on_login_reply(const ConditionalLoginReply& reply, const GrantSc
   Claim& claim = claims_[account_id] = candidate.claim;
   claim.ordinal = reply.ordinal;
   apply_reply(account, claim, reply.acquire, scope);
-  candidate.client.on_login_decided(soup::Grant{
-      account.get_client().account_index, reply.acquire.epoch, reply.prior_epoch, account_id});
+  candidate.client.on_login_decided(
+      soup::Grant{account.get_client().account_index, reply.acquire.epoch, reply.prior_epoch,
+                  account_id, /*login_generation=*/std::nullopt, candidate.request.max_sequence});
 }
 
 // The other login's end marker may have declared the held orders dead. If this login's client has

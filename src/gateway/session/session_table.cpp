@@ -71,7 +71,7 @@ Session* SessionTable::start_session(const PendingLogin& login, const Login& cre
     // A client that gave up now would repeat every request, and so prolong an overload.
     login.connection->reports_waits |= login.numbering.has_value();
   }
-  session.start(terms, login.excluded_indexes.value_or(AccountIndexSet{}));
+  session.start(terms, login.select_excluded_accounts(credentials.account_ids, context_.genesis));
   return &session;
 }
 

@@ -36,12 +36,31 @@ TEST_P(NumberedLoginTest, GrantsNameTheEpochBeforeTheClientsConsecutiveLogins) {
     return connect_client(make_numbered_login("BROKER", numbering), GetParam()).receive_packets();
   };
   EXPECT_THAT(log_in({kRun, 1}),
-              ElementsAre("+grant=0,2,1,1,0", "+grant=1,2,1,2,0", "login 1", "event S"));
+              ElementsAre(StartsWith("+grant=0,2,1,1,0,"), StartsWith("+grant=1,2,1,2,0,"),
+                          "login 1", "event S"));
   EXPECT_THAT(log_in({kRun, 2, true}),
-              ElementsAre("+grant=0,3,1,1,0", "+grant=1,3,1,2,0", "login 1", "event S"));
+              ElementsAre(StartsWith("+grant=0,3,1,1,0,"), StartsWith("+grant=1,3,1,2,0,"),
+                          "login 1", "event S"));
   start_session();
   EXPECT_THAT(log_in({kRun, 3}),
-              ElementsAre("+grant=0,5,4,1,0", "+grant=1,4,1,2,0", "login 1", "event S"));
+              ElementsAre(StartsWith("+grant=0,5,4,1,0,"), StartsWith("+grant=1,4,1,2,0,"),
+                          "login 1", "event S"));
+}
+
+TEST_F(NumberedLoginTest, ReconnectLeavesAnAccountThatItLostBeforeTheGeneration) {
+  genesis.owners = {{.account_id = kAccountId, .sequence = Sequence{5}, .run = kOtherRun}};
+  const auto is_granted = [&](const soup::NumberedLogin& numbering, std::uint64_t sequence) {
+    TestClient client{get_cluster(), 0};
+    ByteBuffer packets;
+    soup::append_login_request(packets, make_numbered_login("TRADER", numbering));
+    soup::append_debug(packets, soup::encode_login_sequence(Sequence{sequence}));
+    client.send_bytes(packets);
+    return client.receive_packets().at(0).starts_with("+grant=");
+  };
+  EXPECT_FALSE(is_granted({kRun, 2, true}, 4));
+  EXPECT_TRUE(is_granted({kOtherRun, 2, true}, 4));
+  EXPECT_TRUE(is_granted({kRun, 3}, 4));
+  EXPECT_TRUE(is_granted({kRun, 4, true}, 5));
 }
 
 TEST_P(NumberedLoginTest, LowerNumberNeverTakesTheAccount) {
@@ -59,7 +78,7 @@ TEST_P(NumberedLoginTest, OnlyATakeoverTakesTheAccountOfAnotherClient) {
   EXPECT_THAT(plain_owner.receive_packets(), ElementsAre("Z", "closed"));
   expect_refused({kRun, 3, true}, owner);
   EXPECT_THAT(connect_client(make_numbered_login("TRADER", {kRun, 4})).receive_packets(),
-              testing::Contains("+grant=0,5,4,1,0"));
+              testing::Contains(StartsWith("+grant=0,5,4,1,0,")));
   EXPECT_THAT(owner.receive_packets(), ElementsAre("Z", "closed"));
 }
 
@@ -77,7 +96,8 @@ TEST_P(NumberedLoginTest, LoginToAKilledAccountGetsAGrantAndEndsTheEarlierSessio
   TestClient earlier = start_numbered_session({kRun, 1}, GetParam());
   change_account(EventType::kAccountKilled, EpochChange{});
   TestClient later = connect_client(make_numbered_login("TRADER", {kRun, 2, true}));
-  EXPECT_THAT(later.receive_packets(), ElementsAre("+grant=0,3,1,1,0", "login 1", "event S"));
+  EXPECT_THAT(later.receive_packets(),
+              ElementsAre(StartsWith("+grant=0,3,1,1,0,"), "login 1", "event S"));
   change_account(EventType::kAccountReinstated, EpochChange{});
   EXPECT_THAT(earlier.receive_packets(1100ms), ElementsAre("Z", "closed"));
   EXPECT_THAT(later.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));

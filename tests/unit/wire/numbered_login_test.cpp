@@ -40,6 +40,9 @@ TEST(NumberedLoginTest, GrantIsDecimalAndMayHaveFurtherFields) {
   const Grant full_grant{1, Epoch{3}, Epoch{2}, AccountId{7}, 0};
   EXPECT_EQ(encode_grant(full_grant), "grant=1,3,2,7,0");
   EXPECT_EQ(decode_grant("grant=1,3,2,7,0,x"), full_grant);
+  const Grant sequenced_grant{1, Epoch{3}, Epoch{2}, AccountId{7}, std::nullopt, Sequence{9}};
+  EXPECT_EQ(encode_grant(sequenced_grant), "grant=1,3,2,7,,9");
+  EXPECT_EQ(decode_grant("grant=1,3,2,7,,9,x"), sequenced_grant);
 }
 
 TEST(NumberedLoginTest, MalformedGrantIsRefused) {
