@@ -1,6 +1,6 @@
 # import_blocks_kill: An import delayed kills and limits while trading continued
 
-Status: open in part: all trading stops, but the control itself still waits.
+Status: open in part: no order is accepted 1 s after the control, but that is because all trading stops. The control itself still waits.
 
 Found by: a model, in the measurements of [imports](../bulk-changes.md).
 
@@ -13,7 +13,14 @@ Fix: Once a control has waited for 0.3 s, the sequencer stops trading until half
 action clock does not wait, so the control is in the log before trading resumes. See [the journal](../controls-under-slow-disks.md).
 
 Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`. `test_trading_stops_until_a_control_behind_an_import_applies` trades beside an update of 190,000 rows, and requires that no order that
-is sent 1 s after a limit or restriction reached the sequencer is accepted.
+is sent 1 s after a limit or restriction reached the sequencer is accepted. It fails if no request is urgent.
 
 Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
 import's limit. An import beside which no control waits refuses nothing.
+ A firm's control of its own account stops the other firms too, because otherwise their orders would
+still execute against that account's.
+
+Measured: 16 kills and limits at eight points of an update of 199,000 rows, through the admin node that uploads it, on four CPUs of a busy host. The last accepted
+order was sent at most 0.78 s after the control, which was confirmed after at most 3.1 s.
+
+Not built: A shorter import. Such an update takes the sequencer 1.4 to 2.7 s of CPU, and no function has over 13% of it, so no single change would reach 0.3 s.

@@ -27,8 +27,9 @@ def create_firm_operator(desk):
 
 
 def write_accounts(path, balance):
-    path.write_text("account_id,balance,max_open_orders\n" + "".join(
-        f"{1000 + index},{balance},{balance // 10}\n" for index in range(ROW_COUNT)))
+    """A lower balance of a net account is a slow change, and more so in an unsorted file."""
+    path.write_text("account_id,balance,mode\n" + "".join(
+        f"{1000 + index * 7919 % ROW_COUNT},{balance},net\n" for index in range(ROW_COUNT)))
     return path
 
 
