@@ -1,15 +1,16 @@
-# seed-153810: a link that breaks just after a slow period is relayed late
+# seed-153810: a link that broke just after a slow period was relayed late
 
-Status: open. It is a delay, and no answer is wrong.
+Status: fixed. It was a delay, and no answer was wrong.
 
 Found by: the simulator, at seed 153810 of 0.4.0; see [the release check](../release-check.md).
 
-Symptom: A gateway's link to an engine's leader breaks while its measured round trip is 100 ms. It takes up to two heartbeat intervals to find a relay, instead of 32 ms. Held orders can time out meanwhile.
+Symptom: A gateway's link to an engine's leader broke while its measured round trip was 100 ms. It took up to two heartbeat intervals to find a relay, instead of 32 ms. Held orders could time out meanwhile.
 
-Cause: `PathSelector` waits for the last measured round trip before it probes the direct path, and again before it probes every path.
+Cause: `PathSelector` waited for the last measured round trip before it probed the direct path, and again before it probed every path.
 
-Fix: None. The sender cannot tell a broken link from one that is still slow, and earlier probes on every path from every peer keep a slow group overloaded. No other schedule was tried.
+Fix: A sender whose messages make no progress for 8 ms probes every path at once, whatever the round trip. The sender cannot tell a broken link from one that is still slow, and
+[such probes every 8 ms](../probe-rate.md) keep a slow group overloaded, so it sends one in each heartbeat interval at most. If it has just sent one, it finds the relay within one interval.
 
-Test: `RelayTest.KnownBugServesPromptlyAfterASlowPeriod`.
+Test: `RelayTest.ServesPromptlyAfterASlowPeriod`, and `RelayTest.SlowLinkGetsOneEarlyProbeInEachHeartbeatInterval` for the limit.
 
-Cost: None.
+Cost: While the round trip exceeds 16 ms, a channel with messages in flight sends up to one more probe on each path in each heartbeat interval.

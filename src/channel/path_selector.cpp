@@ -22,7 +22,12 @@ PathSelector::PathSelector(const NodeContext& context, SegmentRouter& router, No
 
 void PathSelector::send_probe(Probe probe, MonotonicTime now) {
   const bool is_relayed = path_.get_relay_count() > 0;
-  const bool is_path_working = std::exchange(is_answered_, false) && !is_relayed;
+  const bool is_early = now >= early_deadline_;
+  const bool is_path_working = std::exchange(is_answered_, false) && !is_relayed && !is_early;
+  if (is_early) {
+    early_deadline_ = MonotonicTime::max();
+    next_early_time_ = now + heartbeat_interval_;
+  }
   stalled_duration_ +=
       std::min(now - probe_times_[probe_number_ % kTimedProbeCount], retry_interval_);
   probe.number = ++probe_number_;
@@ -55,6 +60,7 @@ void PathSelector::request_probe() {
 void PathSelector::on_progress(bool is_complete, MonotonicTime now) {
   stalled_duration_ = {};
   retry_deadline_ = is_complete && is_answered_ ? MonotonicTime::max() : now + retry_interval_;
+  early_deadline_ = is_complete ? MonotonicTime::max() : get_early_deadline(now);
 }
 
 bool PathSelector::on_ack(const Path& path, const Ack& ack, MonotonicTime now) {

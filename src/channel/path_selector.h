@@ -10,7 +10,8 @@
 namespace kestrel {
 
 /// How long a sender waits for progress before it probes, unless the round trip is longer. Earlier
-/// probes from every peer, each on every path, would keep a slow group overloaded.
+/// probes from every peer, each on every path, would keep a slow group overloaded. So a long
+/// round trip allows only one such early probe in each heartbeat interval, in case it has ended.
 inline constexpr Duration kProbeInterval = 8ms;
 /// A peer that makes no progress for this long counts as unavailable.
 inline constexpr Duration kChannelStallTimeout = 1s;
@@ -31,12 +32,13 @@ class PathSelector {
 
   [[nodiscard]] const Path& get_path() const { return path_; }
   [[nodiscard]] MonotonicTime get_probe_deadline() const {
-    return std::min(retry_deadline_, heartbeat_deadline_);
+    return std::min({retry_deadline_, early_deadline_, heartbeat_deadline_});
   }
   [[nodiscard]] std::uint64_t get_probe_number() const { return probe_number_; }
   [[nodiscard]] bool is_peer_answering() const { return stalled_duration_ < kChannelStallTimeout; }
 
-  /// Numbers and sends `probe`: on every path, unless the direct one has answered the last probe.
+  /// Numbers and sends `probe`: on every path, unless the direct one has answered the last probe
+  /// and this one is not early.
   void send_probe(Probe probe, MonotonicTime now);
   /// Probes at once, and until the peer has answered.
   void request_probe();
@@ -44,6 +46,7 @@ class PathSelector {
   /// Probes are repeated until on_progress.
   void expect_progress(MonotonicTime now) {
     retry_deadline_ = std::min(retry_deadline_, now + retry_interval_);
+    early_deadline_ = std::min(early_deadline_, get_early_deadline(now));
   }
   /// The peer has confirmed more messages, or all of them if `is_complete`.
   void on_progress(bool is_complete, MonotonicTime now);
@@ -54,6 +57,10 @@ class PathSelector {
  private:
   static constexpr std::size_t kTimedProbeCount = 16;
 
+  [[nodiscard]] MonotonicTime get_early_deadline(MonotonicTime now) const {
+    return retry_interval_ > 2 * kProbeInterval ? std::max(now + kProbeInterval, next_early_time_)
+                                                : MonotonicTime::max();
+  }
   void measure_round_trip(std::uint64_t number, MonotonicTime now);
   void report_faulty_link(std::optional<NodeId> peer);
 
@@ -71,6 +78,8 @@ class PathSelector {
   std::array<MonotonicTime, kTimedProbeCount> probe_times_{};  // By probe number, modulo the size.
   Duration retry_interval_ = kProbeInterval;
   MonotonicTime retry_deadline_ = MonotonicTime::max();
+  MonotonicTime early_deadline_ = MonotonicTime::max();
+  MonotonicTime next_early_time_;
   MonotonicTime heartbeat_deadline_;
   std::optional<NodeId> faulty_peer_;
 };

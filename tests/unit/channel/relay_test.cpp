@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_network.h"
@@ -83,8 +82,7 @@ TEST_F(RelayTest, ServesWhileOneReplicaOfEachGroupReachesNoPeer) {
   }
 }
 
-/// Expected to fail: seed-153810 in journal/bugs.
-TEST_F(RelayTest, KnownBugServesPromptlyAfterASlowPeriod) {
+TEST_F(RelayTest, ServesPromptlyAfterASlowPeriod) {
   const NodeId leader = network_.find_leader(kEngine);
   network_.filter = [](NodeId /*source*/, const RecordedDatagram& datagram) {
     return std::vector<Duration>{datagram.destination == kGateway ? 90ms : 0ms};
@@ -95,8 +93,26 @@ TEST_F(RelayTest, KnownBugServesPromptlyAfterASlowPeriod) {
   };
   gateway_.channel->send_message(AcquireRequest{.account_id = AccountId{1}});
   network_.run_for(4 * kProbeInterval);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway_.replies.size(), 1U), "gateway_.replies.size()");
-  EXPECT_TRUE(network_.run_until([&] { return gateway_.replies.size() == 1; }, 1s));
+  EXPECT_EQ(gateway_.replies.size(), 1U);
+}
+
+TEST_F(RelayTest, SlowLinkGetsOneEarlyProbeInEachHeartbeatInterval) {
+  const NodeId leader = network_.find_leader(kEngine);
+  int backup_probe_count = 0;
+  network_.filter = [&](NodeId source, const RecordedDatagram& datagram) {
+    const bool is_backup_probe = source == kGateway && datagram.destination != leader &&
+                                 load_value<SegmentType>(datagram.payload) == SegmentType::kProbe;
+    backup_probe_count += is_backup_probe ? 1 : 0;
+    return std::vector<Duration>{datagram.destination == kGateway ? 60ms : 0ms};
+  };
+  network_.run_for(1s);
+  backup_probe_count = 0;
+  for (int count = 0; count < 50; ++count) {
+    gateway_.channel->send_message(AcquireRequest{.account_id = AccountId{1}});
+    network_.run_for(20ms);
+  }
+  EXPECT_GT(backup_probe_count, 0);
+  EXPECT_LE(backup_probe_count, 2 * (1s / network_.config.channel.heartbeat_interval + 1));
 }
 
 TEST_F(RelayTest, NamesTheFaultyLinkUntilItIsRepaired) {
