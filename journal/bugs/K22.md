@@ -20,9 +20,8 @@ to four CPUs of a busy host, had one view change and recovered in 20.5 ms.
 
 A leader or responder that lacks CPU time [now loses its role](../starved-replicas.md).
 
-The remainder has no expected-to-fail test of its own. A gateway whose stream is behind must refuse orders, so a test on
-a simulated clock could only require the opposite of a promise. What is left is whether a given host keeps up, and that
-depends on its other load. tests/cluster/test_peak_load.py runs the peak on request, and is expected to fail.
+The remainder is capacity: in `fleet`, a sequencer replica shares its CPU with four engine replicas, so withheld time delays its events, and a gateway whose stream is behind
+must refuse orders. `test_disk_stall_at_peak_on_contended_cpus_refuses_no_order` has the faults of the last run that refused any. It needs a whole host, is expected to fail, and has not run at the peak.
 
 [The repair storm](../repair-storm.md) had further causes, which are fixed.
 

@@ -14,7 +14,7 @@ From the second stall in 30 s, each that exceeds the timeout doubles it, up to 4
 after eight times the interval between two stalls, so a burst is forgotten in seconds, and rare stalls are remembered for minutes.
 
 Test: `LeaderStallTest.*`. Without the fix, each of its stalls causes an election. The fleet test's polling cases ran alternately with both builds, beside 30 processes
-that took one of its two CPUs for 200 ms of every 700: 5 of 6 failed before, and 0 of 6 after. Beside two or four steady busy loops, neither build failed, in 10 runs each.
+that took one of its two CPUs for 200 ms of every 700: 5 of 6 failed before, and 0 of 6 after. Beside steady busy loops, neither build failed, in 10 runs each.
 
 Cost: While stalls recur, and for up to 4 minutes for each doubling, a failover without a crash hint takes up to 400 ms instead of `leader_timeout`.
 A `leader_timeout` of 400 ms or more, which `cluster init` gives to a small host, is unaffected.
