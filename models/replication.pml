@@ -12,8 +12,10 @@
  * together with the marker's ring, so a process crash or a failed write changes nothing, and a
  * handover is a replica that stands. Checkpoints, fsync mode and other histories are not modeled.
  *
- * Faults: MAX_FAULTS of power loss, clean stop with a reboot, old disk and empty disk, with at
- * most one old or empty disk at a time.
+ * Faults: MAX_FAULTS of power loss, clean stop, old disk and empty disk, with at most one old or
+ * empty disk at a time. A clean stop loses the marker. With HAS_WITNESSES, it names either peer as
+ * its witness, and may keep the marker. A witness's process crash only withholds a confirmation, so
+ * it is a step of one mutant alone.
  *
  * scripts/check-models runs the model and each value of MUTANT, which it must reject.
  */
@@ -29,6 +31,9 @@
 #endif
 #ifndef HAS_OLD_DISKS
 #define HAS_OLD_DISKS 1
+#endif
+#ifndef HAS_WITNESSES
+#define HAS_WITNESSES 0
 #endif
 #ifndef MUTANT
 #define MUTANT NONE
@@ -50,6 +55,10 @@
  * stopped peer that has an equal log. No evidence of the two could be better. It is correct with
  * HAS_OLD_DISKS=0; journal/sites.md has the counterexample. */
 #define REJOIN_WITH_ONE_PEER 12
+#define IGNORE_PROCESS_COUNT 13
+#define IGNORE_WITNESS_RESTART 14
+#define MARKER_SKIPS_WITNESS 15
+#define VOTE_BEFORE_BOTH_ANSWERS 16
 
 #define NO_REPLICA 3
 #define OWNER(view) (((view) - 1) % 3)
@@ -68,7 +77,12 @@ typedef Replica {
   byte view = 1;
   byte voter_view = 1;
   byte length;
-  byte log[MAX_LENGTH + 1]
+  byte log[MAX_LENGTH + 1];
+  byte response_mask; /* The peers that have answered this process. */
+  bool has_witness_file; /* Of the last clean stop. */
+  bool has_witness_marker;
+  byte witness_id = NO_REPLICA; /* The witness of the last clean stop. */
+  byte process_count /* How many later processes it has answered. 2 also means that it restarted. */
 };
 typedef Log { byte view; byte length; byte log[MAX_LENGTH + 1] };
 typedef Vote { mtype integrity; byte voter_view; byte last_view };
@@ -127,10 +141,29 @@ inline adopt_view(new_view) {
   fi
 }
 
+inline forget_witness() {
+  self.has_witness_file = false;
+  self.has_witness_marker = false;
+  is_confirmed = false;
+  if
+  :: stopped_disk_id != id -> self.witness_id = NO_REPLICA; self.process_count = 0
+  :: else
+  fi
+}
+
+inline restart_as_witness(peer) {
+  if
+  :: replicas[peer].witness_id == id ->
+     replicas[peer].process_count = (MUTANT == IGNORE_WITNESS_RESTART -> 0 : 2)
+  :: else
+  fi
+}
+
 inline become_voter() {
   self.integrity = INTACT;
   self.voter_view = self.view;
-  response_mask = 0;
+  forget_witness();
+  self.response_mask = 0;
   recovery_length = 0;
   bad_disk_id = (bad_disk_id == id -> NO_REPLICA : bad_disk_id)
 }
@@ -195,6 +228,9 @@ inline try_group_restart() {
 
 inline receive_vote(peer) {
   self.role == CANDIDATE && replicas[peer].view == self.view &&
+  (replicas[peer].integrity == INTACT || (replicas[peer].response_mask | (1 << peer)) == 7 ||
+   MUTANT == VOTE_BEFORE_BOTH_ANSWERS || MUTANT == RESTART_WITH_TWO_REPLICAS ||
+   MUTANT == REJOIN_WITH_ONE_PEER) &&
   (POSITION(replicas[peer]) <= POSITION(self) || MUTANT == IGNORE_VOTER_LOG) ->
   record_vote(peer);
   if
@@ -225,7 +261,15 @@ inline receive_status(peer) {
   adopt_view(replicas[peer].view);
   if
   :: self.integrity != INTACT ->
-     response_mask = response_mask | (1 << peer);
+     if
+     :: peer == self.witness_id && !(self.response_mask & (1 << peer)) ->
+        self.process_count = (self.process_count == 0 -> 1 : 2);
+        is_confirmed = self.has_witness_marker ||
+                       (self.has_witness_file &&
+                        (self.process_count == 1 || MUTANT == IGNORE_PROCESS_COUNT))
+     :: else
+     fi;
+     self.response_mask = self.response_mask | (1 << peer);
      if
      :: replicas[peer].role == LEADER && replicas[peer].view == self.view && recovery_length == 0 ->
         recovery_length = (replicas[peer].length > 0 -> replicas[peer].length : 1)
@@ -237,7 +281,7 @@ inline receive_status(peer) {
 
 inline finish_recovery() {
   recovery_length > 0 &&
-  ((response_mask | (1 << id)) == 7 || MUTANT == RECOVER_FROM_LEADER_ONLY) &&
+  ((self.response_mask | (1 << id)) == 7 || MUTANT == RECOVER_FROM_LEADER_ONLY) &&
   ((LAST_VIEW(self) == self.view && self.length >= recovery_length) || MUTANT == SKIP_CATCH_UP) ->
   become_voter()
 }
@@ -256,9 +300,24 @@ inline restart_with(new_integrity) {
      (new_integrity == CLOSED && MUTANT == TRUST_CLEAN_STOP) -> self.integrity = INTACT
   :: else -> self.integrity = new_integrity
   fi;
-  response_mask = 0;
+  restart_as_witness(PEER(0));
+  restart_as_witness(PEER(1));
+  is_confirmed = false;
+  self.response_mask = 0;
   recovery_length = 0;
   set_role(BACKUP)
+}
+
+inline stop_cleanly(witness, keeps_marker) {
+  fault_count < MAX_FAULTS && self.integrity == INTACT &&
+  (witness != NO_REPLICA) == HAS_WITNESSES ->
+  stopped_disk_id = id;
+  copy_log(self, stopped_disk);
+  self.witness_id = witness;
+  self.process_count = 0;
+  self.has_witness_file = HAS_WITNESSES;
+  self.has_witness_marker = keeps_marker;
+  restart_with(CLOSED)
 }
 
 inline lose_power(lost_count) {
@@ -268,6 +327,8 @@ inline lose_power(lost_count) {
 }
 
 inline replace_disk(new_view, new_integrity) {
+  self.has_witness_file = (HAS_WITNESSES && new_integrity == CLOSED);
+  self.has_witness_marker = false;
   bad_disk_id = id;
   self.view = new_view;
   self.voter_view = new_view;
@@ -279,7 +340,7 @@ inline replace_disk(new_view, new_integrity) {
 
 proctype run_replica(byte id) {
   Vote votes[3];
-  byte response_mask;
+  bool is_confirmed; /* By the witness. */
   byte recovery_length; /* 0 until the leader of the current view has answered. */
 end:
   do
@@ -294,7 +355,8 @@ end:
   :: d_step { receive_status(PEER(0)); skip }
   :: d_step { receive_status(PEER(1)); skip }
   :: d_step {
-       NEXT_VIEW <= MAX_VIEW && (self.integrity == INTACT || (response_mask | (1 << id)) == 7) ->
+       NEXT_VIEW <= MAX_VIEW &&
+       (self.integrity == INTACT || (self.response_mask | (1 << id)) == 7) ->
        adopt_view(NEXT_VIEW);
        self.role = CANDIDATE
      }
@@ -308,11 +370,17 @@ end:
   :: d_step { lose_power(0); skip }
   :: d_step { lose_power(1); skip }
   :: d_step { lose_power(2); skip }
+  :: d_step { stop_cleanly(NO_REPLICA, false); skip }
+  :: d_step { stop_cleanly(PEER(0), false); skip }
+  :: d_step { stop_cleanly(PEER(1), false); skip }
+  :: d_step { stop_cleanly(PEER(0), true); skip }
+  :: d_step { stop_cleanly(PEER(1), true); skip }
   :: d_step {
-       fault_count < MAX_FAULTS && self.integrity == INTACT ->
-       stopped_disk_id = id;
-       copy_log(self, stopped_disk);
-       restart_with(CLOSED); skip
+       is_confirmed || (MUTANT == MARKER_SKIPS_WITNESS && self.has_witness_marker) ->
+       become_voter(); skip
+     }
+  :: d_step {
+       MUTANT == IGNORE_WITNESS_RESTART -> restart_as_witness(PEER(0)); restart_as_witness(PEER(1))
      }
   :: d_step {
        HAS_OLD_DISKS && CAN_REPLACE_DISK && stopped_disk_id == id ->

@@ -1,20 +1,22 @@
-# survivor_reboot_blocks_group: With one replica down, a reboot of a second blocks the group
+# survivor_reboot_blocks_group: With one replica down, a reboot of a second blocked the group
 
-Status: open. No rule is safe with today's stored state; recording an exclusion has not been tried.
+Status: fixed for a clean stop or reboot, under rule version 4, if the third replica has been down for 1 s and the other survivor's process keeps running. After a
+power loss, [no fix is possible](../sites.md#a-witness) that keeps every commit with an old disk and lets any two intact replicas continue.
 
 Found by: a model, while testing three sites.
 
-Symptom: The rebooted replica reports `blocked`, and nothing commits until the third returns or its host is replaced. No
-data is lost.
+Symptom: The rebooted replica reported `blocked`, and nothing committed until the third returned or its host was replaced. No
+data was lost.
 
-Cause: A replica without its marker cannot tell its disk from an old copy, so it votes only after both peers have
+Cause: A replica without its marker cannot tell its disk from an old copy, so it voted only after both peers had
 answered.
 
-Fix: None yet. In one history the third replica and the rebooted one committed an entry, and the latter then started from an older copy of its disk. In another,
-neither happened. The two survivors store and exchange the same in both, so a rule that continues in the second loses that entry in the first. Spin finds that for every rule tried. Two survivors could record that the third is excluded, which
-needs a new stored state and a new model, and stops the group in another double failure. See [the
-journal](../sites.md#rejoining-with-one-peer).
+Fix: The stopping replica names its remaining peer as a witness, which then proves that no later process has voted. See [the
+journal](../sites.md#a-witness).
 
-Test: `RecoveryTest.KnownBugSurvivorRejoinsAfterARebootWhileTheThirdReplicaIsDown`, expected to fail.
+Test: `WitnessTest.*`, `FaultSimulationTest.KeepsEveryCommitWhileSurvivorsStop`, `test_survivors_reboot_in_turn_while_a_site_is_down`, the simulator's
+`survivor_reboot` with the mutants `ignore_process_count` and `vote_before_witness`, and the Spin model with four mutants.
+`RecoveryTest.KnownBugSurvivorRejoinsAfterAPowerLossWhileTheThirdReplicaIsDown` shows the rest.
 
-Cost: None.
+Cost: After such a stop, the replica needs its witness's answer even with its marker, so it cannot continue with the returned third alone. A group restart needs a
+link from each replica that is no voter to both peers. While a replica is down, the other two exchange ten statuses a second.

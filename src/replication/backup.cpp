@@ -27,6 +27,8 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   history_id_ = heartbeat.history_id;
   is_leader_unanswered_ = heartbeat.is_unanswered;
   is_leader_blocked_ = heartbeat.is_blocked;
+  const std::uint8_t third_index = get_third_index(group_.replica_index, get_view_owner(view_));
+  group_.down_peer_index = heartbeat.is_only_backup ? std::optional{third_index} : std::nullopt;
   is_stall_report_accepted_ = heartbeat.accepts_stall_reports;
   on_leader_time(heartbeat.send_time);
   if (heartbeat.echoed_nonce == group_.node.nonce) {

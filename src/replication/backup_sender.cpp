@@ -66,6 +66,9 @@ bool BackupSender::on_ack(const Ack& ack, Bytes gaps) {
     last_ack_ = ack;
   }
   last_ack_time_ = group_.active_time;
+  if (ack.quorum_index > 0) {
+    confirmed_time_ = std::max(confirmed_time_, ack.echoed_send_time);
+  }
   // An ack stays valid if its sender then loses data: it recovers all of this log before it votes.
   peer_quorum_index_ = std::max(peer_quorum_index_, ack.quorum_index);
   if (is_new_process) {
@@ -363,6 +366,7 @@ void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {
   last_heartbeat_ = {.requests_ping = flags_.requests_ping,
                      .is_unanswered = flags_.is_unanswered,
                      .is_blocked = flags_.is_blocked,
+                     .is_only_backup = flags_.is_only_backup,
                      .view = view_start_.view,
                      .history_id = view_start_.history_id,
                      .send_time = group_.get_log_time(),

@@ -17,6 +17,7 @@ class BackupSender {
     bool requests_ping = false;
     bool is_unanswered = false;
     bool is_blocked = false;
+    bool is_only_backup = false;
   };
 
   BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier, LogPosition view_start,
@@ -48,6 +49,9 @@ class BackupSender {
   [[nodiscard]] Readiness get_readiness() const {
     return last_ack_.echoed_send_time > stop_time_ ? last_ack_.readiness : Readiness{};
   }
+  /// Returns the send time of the newest heartbeat that the backup has answered as a voter. Any
+  /// other backup may have forgotten a later view.
+  [[nodiscard]] LogTime get_confirmed_time() const { return confirmed_time_; }
   [[nodiscard]] std::uint64_t get_quorum_index() const { return peer_quorum_index_; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   /// Returns for how long the backup has been silent, or has lacked a committed entry.
@@ -126,6 +130,7 @@ class BackupSender {
   Duration last_poll_time_;
   LogTime last_probe_repair_time_;
   LogTime stop_time_;
+  LogTime confirmed_time_;
   std::uint64_t lag_index_;  // Committed at `lag_start_time_`, and not acknowledged yet.
   Duration lag_start_time_{};
   Duration stall_report_expiry_time_{};

@@ -1,5 +1,7 @@
 #include "replication/durable_state.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -19,6 +21,11 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr std::uint64_t kDirectoryIdMask = 0xFFFF'FFFF'0000'0000;
 /// After the record, a marker has the `log_id` that its process stores once it votes.
 constexpr std::size_t kMarkerRecordSize = sizeof(DurableState::Record) + sizeof(std::uint64_t);
+/// A Witness can follow that, and make an intact replica wait. Release 0.4.0 ignores such a marker.
+constexpr std::size_t kWitnessMarkerSize = kMarkerRecordSize + sizeof(Witness);
+static_assert(kWitnessMarkerSize <= Marker::kMaxRecordSize);
+constexpr const char* kWitnessFileName = "replica.witness";
+constexpr std::uint32_t kWitnessFileVersion = 1;
 
 }  // namespace
 
@@ -45,7 +52,27 @@ Result<> DurableState::load_file() {
     group_.metrics.corruptions.add();
   }
   loaded_file_ = decode_record(file->payload);
-  return check_owner(loaded_file_);
+  return check_owner(loaded_file_).and_then([&] {
+    const Result<> result = load_witness_file(reader);
+    group_.record_read_error(result ? std::nullopt : reader.get_error());
+    return result;
+  });
+}
+
+/// The file outlasts its stop, and is then for another `log_id`.
+Result<> DurableState::load_witness_file(DiskReader& disk) {
+  witness_.reset();
+  if (!loaded_file_ || loaded_file_->integrity != Integrity::kClosed) {
+    return {};
+  }
+  const auto file = read_checksummed_file(disk, kWitnessFileName, kWitnessFileVersion);
+  KESTREL_RETURN_IF_ERROR(file);
+  Bytes payload = file->payload;
+  if (const auto witness = consume_value<Witness>(payload);
+      witness && witness->log_id == loaded_file_->log_id) {
+    witness_ = witness;
+  }
+  return {};
 }
 
 Result<> DurableState::check_file() const {
@@ -76,7 +103,8 @@ Result<> DurableState::check_owner(const std::optional<Record>& file) const {
 }
 
 std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes) {
-  const bool is_record = bytes.size() == sizeof(Record) || bytes.size() == kMarkerRecordSize;
+  const bool is_record = bytes.size() == sizeof(Record) || bytes.size() == kMarkerRecordSize ||
+                         bytes.size() == kWitnessMarkerSize;
   return is_record ? std::optional{load_value<Record>(bytes)} : std::nullopt;
 }
 
@@ -95,7 +123,7 @@ bool DurableState::has_current_marker() const {
   // The marker's process may have ended between its writes of the file and of the marker.
   const Bytes bytes = marker_.read_record();
   return loaded_file_->log_id == marker->log_id ||
-         (bytes.size() == kMarkerRecordSize &&
+         (bytes.size() >= kMarkerRecordSize &&
           loaded_file_->log_id == load_value<std::uint64_t>(bytes.subspan(sizeof(Record))));
 }
 
@@ -134,6 +162,7 @@ void DurableState::assess_log(LogPosition last_position, std::optional<LogPositi
                            last_position >= required_position;
   const bool is_unused = expected.integrity == Integrity::kEmpty;
   integrity_ = is_complete || is_unused ? expected.integrity : Integrity::kDamaged;
+  assess_witness();
 
   record_ = {.log_id = file.log_id,
              .view = std::max({file.view, marked.view, last_position.view}),
@@ -144,6 +173,19 @@ void DurableState::assess_log(LogPosition last_position, std::optional<LogPositi
   if (integrity_ == Integrity::kClosed) {  // Peers rely on it to have the whole of its last view.
     record_.last_view = recorded_position.view;
     record_.last_index = recorded_position.index;
+  }
+}
+
+void DurableState::assess_witness() {
+  const Bytes marker = marker_.read_record();
+  if (is_voter() && marker.size() == kWitnessMarkerSize) {
+    witness_ = load_value<Witness>(marker.subspan(kMarkerRecordSize));
+  }
+  is_witness_marked_ = is_voter();
+  if (is_witness_marked()) {
+    integrity_ = Integrity::kClosed;
+  } else if (integrity_ != Integrity::kClosed) {
+    witness_.reset();
   }
 }
 
@@ -193,18 +235,32 @@ void DurableState::enter_view(std::uint64_t view) {
 
 void DurableState::become_voter() {
   integrity_ = Integrity::kIntact;
+  witness_.reset();
   update_record();
   start_write();
 }
 
-Result<> DurableState::record_clean_stop(LogPosition last_position) {
+Result<> DurableState::record_clean_stop(LogPosition last_position,
+                                         std::optional<Witness> witness) {
   if (!is_voter()) {
     return {};  // A clean stop does not restore what was lost before it.
   }
   record_.integrity = Integrity::kClosed;
   record_.last_view = last_position.view;
   record_.last_index = last_position.index;
-  return write_and_wait();
+  witness_ = witness;
+  is_witness_marked_ = true;
+  KESTREL_RETURN_IF_ERROR(write_and_wait());
+  // Only now does the marker keep the next process from voting without the witness.
+  if (witness) {
+    witness->log_id = record_.log_id;
+    if (const Result<> result = replace_checksummed_file(disk_, kWitnessFileName,
+                                                         kWitnessFileVersion, to_bytes(*witness));
+        !result) {
+      spdlog::warn("{}: no witness was recorded: {}", group_.name, result.error().message);
+    }
+  }
+  return {};
 }
 
 Result<> DurableState::record_divergence() {
@@ -226,10 +282,13 @@ void DurableState::update_record() {
 
 void DurableState::write_marker() {
   Record record = record_;
-  record.integrity = integrity_;
+  record.integrity = is_witness_marked() ? Integrity::kIntact : integrity_;
   ByteBuffer bytes;
   append_value(bytes, record);
   append_value(bytes, get_voter_log_id());
+  if (is_witness_marked()) {
+    append_value(bytes, *witness_);
+  }
   marker_.write_record(bytes);
 }
 

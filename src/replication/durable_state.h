@@ -8,6 +8,7 @@
 #include "replication/group_context.h"
 #include "replication/marker.h"
 #include "replication/messages.h"
+#include "replication/witness.h"
 
 namespace kestrel::replication {
 
@@ -70,6 +71,10 @@ class DurableState {
   [[nodiscard]] bool has_lost_data() const {
     return integrity_ == Integrity::kDamaged || integrity_ == Integrity::kEmpty;
   }
+  /// Set from a clean stop that named a witness until the replica votes again.
+  [[nodiscard]] const std::optional<Witness>& get_witness() const { return witness_; }
+  /// Returns whether the marker has outlasted that stop, so that the storage would be intact.
+  [[nodiscard]] bool is_witness_marked() const { return witness_ && is_witness_marked_; }
   /// Returns whether the values above are on disk.
   [[nodiscard]] bool is_synced() const { return !write_result_; }
   /// The failure of the last write, until one succeeds.
@@ -79,7 +84,8 @@ class DurableState {
   void become_voter();
 
   /// Records that the log is synced through `last_position` and will not change. Blocks.
-  [[nodiscard]] Result<> record_clean_stop(LogPosition last_position);
+  [[nodiscard]] Result<> record_clean_stop(LogPosition last_position,
+                                           std::optional<Witness> witness);
   /// Makes every later open of this disk fail. Blocks.
   [[nodiscard]] Result<> record_divergence();
 
@@ -87,6 +93,8 @@ class DurableState {
   [[nodiscard]] static std::optional<Record> decode_record(Bytes bytes);
   [[nodiscard]] Result<> check_owner(const std::optional<Record>& file) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
+  [[nodiscard]] Result<> load_witness_file(DiskReader& disk);
+  void assess_witness();
   [[nodiscard]] std::uint64_t get_voter_log_id() const;
   void update_record();
   void write_marker();
@@ -99,6 +107,8 @@ class DurableState {
   std::optional<Record> loaded_file_;
   Record record_;
   Integrity integrity_ = Integrity::kEmpty;
+  std::optional<Witness> witness_;
+  bool is_witness_marked_ = false;
   bool is_marker_obsolete_ = false;  // It is not current, and replace_file has not discarded it.
   FilePointer file_;
   DiskOperation write_operation_;

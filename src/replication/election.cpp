@@ -15,6 +15,7 @@ constexpr int kNewGroupTimeoutFactor = 20;
 constexpr Duration kMaxViewSyncTime = 60s;
 /// Exceeds the time between the starts of a cluster's hosts.
 constexpr Duration kMissingPeerTimeout = 5s;
+constexpr Duration kCountExchangeInterval = 100ms;
 
 bool is_owner_role(ReplicaRole role) {
   return role == ReplicaRole::kLeader || role == ReplicaRole::kCandidate;
@@ -25,6 +26,7 @@ bool is_owner_role(ReplicaRole role) {
 void Election::on_status(std::uint8_t peer_index, const Status& status) {
   Peer& peer = peers_[peer_index];
   peer.nonce = status.nonce;
+  peer.processes.observe_nonce(status.nonce);
   peer.send_time = status.send_time;
   if (!check_peer_history(peer_index, status)) {
     return;
@@ -161,10 +163,31 @@ void Election::leave_group() {
   group_.broadcast_message(Status{.role = role_, .view = state_.get_view()});
 }
 
+void Election::exchange_process_counts() {
+  if (group_.active_time >= next_count_exchange_time_) {
+    next_count_exchange_time_ = group_.active_time + kCountExchangeInterval;
+    send_status(get_view_owner(state_.get_view()), true);
+  }
+}
+
+std::optional<Witness> Election::find_witness(std::uint8_t peer_index) const {
+  const auto& status = peers_[peer_index].status;
+  if (!status || status->process_count == 0 ||
+      group_.node.versions->get_active_version() < RuleVersion::kRelease041) {
+    return std::nullopt;
+  }
+  return Witness{
+      .nonce = status->nonce, .process_count = status->process_count, .replica_index = peer_index};
+}
+
+/// A process that is not a voter withholds its vote for a group restart until both peers have
+/// counted it. A later one, which a witness confirms, would not know of that vote.
 Status Election::make_status() const {
+  const bool is_counted =
+      peers_[group_.peer_indexes[0]].status && peers_[group_.peer_indexes[1]].status;
   return {.role = role_,
           .integrity = state_.get_integrity(),
-          .is_synced = state_.is_synced(),
+          .is_synced = state_.is_synced() && (state_.is_voter() || is_counted),
           .view = state_.get_view(),
           .nonce = group_.node.nonce,
           .voter_view = state_.get_voter_view(),
@@ -179,6 +202,7 @@ void Election::send_status(std::uint8_t peer_index, bool is_request) {
   Status status = make_status();
   status.is_request = is_request;
   status.echoed_nonce = peers_[peer_index].nonce;
+  status.process_count = peers_[peer_index].processes.get_count();
   status.echoed_send_time = peers_[peer_index].send_time;
   group_.send_message(peer_index, status);
 }
@@ -377,8 +401,29 @@ void Election::count_votes() {
   }
 }
 
-/// Both peers must answer: either may hold a vote or an ack that this replica has lost.
+/// With its marker, the replica knows that its disk is current, and only has to be counted.
+bool Election::is_confirmed_by_witness() const {
+  const std::optional<Witness>& witness = state_.get_witness();
+  if (!witness) {
+    return false;
+  }
+  const auto& status = peers_[witness->replica_index].status;
+  const bool is_next_process = status && status->nonce == witness->nonce &&
+                               status->process_count == witness->process_count + 1;
+  return is_next_process || (status && state_.is_witness_marked());
+}
+
+/// Without a witness, both peers must answer: either may hold a vote or an ack that this replica
+/// has lost.
 void Election::advance_recovery() {
+  if (is_confirmed_by_witness()) {
+    spdlog::info("{}: replica {} has witnessed the clean stop; now a voter", group_.name,
+                 state_.get_witness()->replica_index);
+    group_.metrics.witnessed_restarts.add();
+    is_peer_missing_ = false;
+    state_.become_voter();
+    return;
+  }
   const auto statuses = get_group_status();
   if (!statuses) {
     check_missing_peer();
@@ -419,7 +464,8 @@ void Election::advance_recovery() {
   }
 }
 
-/// No rule that asks one peer is safe: see REJOIN_WITH_ONE_PEER in models/replication.pml.
+/// Without a witness, no rule that asks one peer is safe: see REJOIN_WITH_ONE_PEER in
+/// models/replication.pml.
 void Election::check_missing_peer() {
   auto [answering_index, silent_index] = group_.peer_indexes;
   if (peers_[silent_index].status) {

@@ -10,7 +10,7 @@
 namespace kestrel::replication {
 
 /// Decides this replica's view and role, and when it is a voter again after losing data. Replicas
-/// exchange Status messages only while one of them has no leader or is not a voter.
+/// exchange Status messages only while one of them has no leader, is not a voter or is down.
 class Election {
  public:
   Election(GroupContext& group, DurableState& state, const ReplicatedLog& log)
@@ -30,6 +30,10 @@ class Election {
   /// Notifies the peers that this replica has left, so that they need not wait for a timeout.
   void leave_group();
   void rejoin_group() { set_role(ReplicaRole::kLeaderless); }
+  /// A backup polls this to keep find_witness current, both its own and its leader's.
+  void exchange_process_counts();
+  /// Returns the Witness for a clean stop, if the peer can be one. Its `log_id` is not set.
+  [[nodiscard]] std::optional<Witness> find_witness(std::uint8_t peer_index) const;
 
   [[nodiscard]] ReplicaRole get_role() const { return role_; }
   /// Returns whether nothing is expected but the next heartbeat or ack.
@@ -42,6 +46,7 @@ class Election {
  private:
   struct Peer {
     std::uint64_t nonce = 0;
+    ProcessCounter processes;
     MonotonicTime send_time;       // Of the last status, on the peer's clock.
     std::optional<Status> status;  // Sent after this process started.
     bool is_foreign = false;       // Its committed entries differ from this replica's.
@@ -75,6 +80,7 @@ class Election {
   [[nodiscard]] bool should_start_election();
   [[nodiscard]] bool is_restart_safe();
   void count_votes();
+  [[nodiscard]] bool is_confirmed_by_witness() const;
   void advance_recovery();
   void check_missing_peer();
   void set_blocked(const Error& reason);
@@ -89,6 +95,7 @@ class Election {
   std::optional<LeaderSilence> leader_silence_;
   Duration view_start_time_{};
   Duration next_status_time_{};
+  Duration next_count_exchange_time_{};
   Duration crash_hint_expiry_time_{};  // Until then, the leader's queued messages are no contact.
   bool has_timed_out_ = false;         // Since the last contact.
   bool was_synced_ = true;

@@ -121,6 +121,8 @@ struct GroupContext {
   Duration active_time = 1ns;
   StallMeter stall_meter;
   std::array<Duration, kReplicaCount> contact_times{};  // Of each peer's last message.
+  /// The one peer that has long been silent, according to the last leader.
+  std::optional<std::uint8_t> down_peer_index;
   std::uint64_t sent_ack_count = 0;
   /// After a handover for slowness, the replica takes no handover until this time.
   Duration backoff_end_time{};

@@ -61,6 +61,9 @@ bool Leader::propose(CommandTag tag, Bytes header, Bytes body, ProposalKind kind
 
 void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
   const std::size_t backup_number = get_backup_number(peer_index);
+  if (group_.down_peer_index == peer_index) [[unlikely]] {
+    group_.down_peer_index.reset();
+  }
   // The few acks that pass a lossy link must not keep this leader in its role.
   if (ack.number == senders_[backup_number].get_last_ack().number + 1) {
     last_ack_time_ = group_.active_time;
@@ -195,8 +198,20 @@ bool Leader::are_acks_missing() const {
   const Duration interval = group_.config.heartbeat_interval;
   const Duration silence_time =
       std::min(senders_[0].get_silence_time(), senders_[1].get_silence_time());
+  const bool has_acks = std::max(senders_[0].get_last_ack().echoed_send_time,
+                                 senders_[1].get_last_ack().echoed_send_time) != LogTime{};
   return group_.active_time - last_ack_time_ >= kAckLossTimeout + 2 * interval ||
-         (silence_time >= kMaxSilentHeartbeatCount * interval && get_confirmed_time() != LogTime{});
+         (silence_time >= kMaxSilentHeartbeatCount * interval && has_acks);
+}
+
+/// The last view's result lasts until that peer answers.
+void Leader::check_down_peer() {
+  const auto is_down = [this](const BackupSender& sender) {
+    return std::min(sender.get_silence_time(), group_.active_time - start_time_) >= kPeerDownTime;
+  };
+  if (is_down(senders_[0]) != is_down(senders_[1])) {
+    group_.down_peer_index = group_.peer_indexes[is_down(senders_[0]) ? 0 : 1];
+  }
 }
 
 /// Two replicas' rings stop growing only when this stops the orders, which leaves them their spare
@@ -219,6 +234,7 @@ void Leader::poll(Duration apply_stall_time, bool is_application_backlogged) {
        .stall_time = std::max(writer_.get_stall_time(), apply_stall_time)});
   handover_.poll(group_.active_time, log_.get_last_index());
   check_own_speed();
+  check_down_peer();
   if (!can_backups_sync_a_view() || !are_backups_serving()) {
     backups_unfit_time_ = group_.active_time;
   }
@@ -226,10 +242,12 @@ void Leader::poll(Duration apply_stall_time, bool is_application_backlogged) {
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
   const bool is_unanswered = are_acks_missing();
   for (std::size_t number = 0; number < senders_.size(); ++number) {
-    senders_[number].poll(responding_backup_ == number || !is_committing,
-                          {.requests_ping = slowness_.is_link_suspect(group_.active_time),
-                           .is_unanswered = is_unanswered,
-                           .is_blocked = is_blocked()});
+    senders_[number].poll(
+        responding_backup_ == number || !is_committing,
+        {.requests_ping = slowness_.is_link_suspect(group_.active_time),
+         .is_unanswered = is_unanswered,
+         .is_blocked = is_blocked(),
+         .is_only_backup = group_.down_peer_index == group_.peer_indexes[1 - number]});
   }
   if (!is_handing_over()) {
     writer_.poll(select_responder());

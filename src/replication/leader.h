@@ -53,10 +53,9 @@ class Leader {
   [[nodiscard]] Duration get_deadline() const {
     return std::min(senders_[0].get_deadline(), senders_[1].get_deadline());
   }
-  /// Returns the send time of the newest heartbeat that a backup has answered.
+  /// Returns the send time of the newest heartbeat that a voter has answered.
   [[nodiscard]] LogTime get_confirmed_time() const {
-    return std::max(senders_[0].get_last_ack().echoed_send_time,
-                    senders_[1].get_last_ack().echoed_send_time);
+    return std::max(senders_[0].get_confirmed_time(), senders_[1].get_confirmed_time());
   }
   [[nodiscard]] LogDemand get_demand() const;
   /// Returns whether both backups keep up, so that one of them is not the responder.
@@ -93,6 +92,7 @@ class Leader {
   void offer_handover(std::uint8_t peer_index, const Ack& ack);
   [[nodiscard]] std::optional<std::uint8_t> find_faster_peer() const;
   void check_own_speed();
+  void check_down_peer();
   void check_backlog(bool is_application_backlogged);
   [[nodiscard]] std::uint8_t select_responder();
 
@@ -116,6 +116,7 @@ class Leader {
   Duration unstarved_time_ = group_.active_time;       // When it last had no faster peer.
   Duration unstarved_backup_time_{};                   // When a backup last had enough CPU time.
   Duration backups_starved_end_time_{};                // Until then, this replica responds.
+  Duration start_time_ = group_.active_time;
   Duration last_commit_time_{};
   Duration backups_unfit_time_{};  // When the backups could last not continue without this replica.
   /// When either backup's ack last followed the previous one without a loss.

@@ -16,6 +16,10 @@ namespace kestrel::replication {
   return view == 0 ? 0 : (view - 1) % kReplicaCount;
 }
 
+[[nodiscard]] constexpr std::uint8_t get_third_index(std::uint8_t first, std::uint8_t second) {
+  return kReplicaCount - first - second;
+}
+
 /// Returns the lowest view above `view` that `replica_index` owns.
 [[nodiscard]] constexpr std::uint64_t get_next_view(std::uint64_t view,
                                                     std::uint8_t replica_index) {
@@ -95,7 +99,8 @@ struct Heartbeat {
   Flag is_unanswered = false;  // Its acks are lost, so its messages do not prevent a timeout.
   Flag accepts_stall_reports = true;  // Release 0.3 sends false.
   Flag is_blocked = false;            // See BlockageDetector. Release 0.4.0 sends false.
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_only_backup = false;        // The other has long been silent. Release 0.4.0 sends false.
+  std::array<std::uint8_t, 2> padding{};
   std::uint64_t view = 0;
   HistoryId history_id{};
   LogTime send_time;
@@ -169,7 +174,10 @@ struct Status {
   Integrity integrity{};
   Flag is_synced = false;  // `view` is on disk: the sender accepts no entry of a lower view again.
   Flag is_request = false;
-  std::array<std::uint8_t, 3> padding{};
+  std::uint8_t padding = 0;
+  /// How many of the recipient's processes the sender has seen, through that of `echoed_nonce`. It
+  /// is 0 if unknown, as in release 0.4.0. See Witness.
+  std::uint16_t process_count = 0;
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;
   std::uint64_t echoed_nonce = 0;  // Proves that this was sent after the recipient started.

@@ -82,7 +82,7 @@ class Replica {
   [[nodiscard]] LeaderProgress get_leader_progress(ClockReading now) const;
   /// Makes a leader send a heartbeat soon after `now`, whose answer confirms a ReadIndex.
   void request_heartbeat(ClockReading now);
-  /// Requires is_leader(). Returns the send time of the newest heartbeat that a backup answered.
+  /// Requires is_leader(). Returns the send time of the newest heartbeat that a voter answered.
   [[nodiscard]] LogTime get_confirmed_time() const { return leader_->get_confirmed_time(); }
   /// True for a serving backup that has a message which its leader sent less than `leader_timeout`
   /// ago, and does not lag. This process's own pauses count.
@@ -189,6 +189,7 @@ class Replica {
   [[nodiscard]] const Error* find_disk_error() const;
   void suspend_while_disk_fails();
   [[nodiscard]] replication::Readiness assess_readiness() const;
+  [[nodiscard]] std::optional<replication::Witness> find_witness() const;
   void leave_group();
   void publish_state();
 

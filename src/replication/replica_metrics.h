@@ -45,6 +45,11 @@ struct ReplicaMetrics {
                                                    "Times this leader named another responder");
   Metric& group_restarts = registry.add_counter("replication_group_restarts_total",
                                                 "Elections won without two intact replicas");
+  Metric& has_witness =
+      registry.add_gauge("replication_has_witness",
+                         "1 while a peer is down, but this replica could reboot and rejoin");
+  Metric& witnessed_restarts = registry.add_counter("replication_witnessed_restarts_total",
+                                                    "Restarts that one peer's answer made a voter");
   Metric& recoveries = registry.add_counter("replication_recoveries_total",
                                             "Times this replica caught up and became a voter");
   Metric& refused_proposals = registry.add_counter("replication_refused_proposals_total",

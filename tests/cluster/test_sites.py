@@ -29,7 +29,7 @@ def list_site_nodes(hosts, site, prefix):
 
 
 def reboot_survivor(hosts, load):
-    """Lose the site north, and reboot the host of a sequencer replica in another site."""
+    """Lose the site north, and reboot a sequencer replica's host before it has a witness."""
     load.wait_for_trades()
     hosts.cut_power("north")
     # Every group has a leader again. An earlier reboot leaves the lost leader's tail in doubt.
@@ -38,6 +38,8 @@ def reboot_survivor(hosts, load):
     lost_replica, = list_site_nodes(hosts, "north", "sequencer")
     host_name = get_host_name(hosts, replica)
     hosts.run_command(host_name, "down")
+    for path in hosts.directories[host_name].glob("data/*/replica.witness"):
+        path.unlink()
     hosts.run_command(host_name, "up", "--timeout", 0)
     log_path = hosts.directories[host_name] / "logs" / f"{replica.name}.log"
     expected_text = f"cannot vote until replica {lost_replica.name[-1]} answers"
@@ -59,6 +61,25 @@ def test_trading_continues_without_each_site_and_loses_no_acked_order(hosts):
             session.wait_for_exposure(filled=2 * PRICE)
             hosts.network.connect_site(site)
             hosts.start_nodes(SITES[site])
+
+
+def test_survivors_reboot_in_turn_while_a_site_is_down(hosts):
+    def has_witnesses():
+        replicas = [node for site in ["east", "west"] for role in ["engine", "sequencer"]
+                    for node in list_site_nodes(hosts, site, role)]
+        return all(node.fetch_metric("replication_has_witness") for node in replicas)
+
+    with BackgroundLoad(hosts.cluster) as load:
+        load.wait_for_trades()
+        hosts.cut_power("north")
+        for site in ["east", "west"]:
+            load.wait_for_trades()
+            wait_until(has_witnesses, "a witness for each survivor")
+            for name in SITES[site]:
+                hosts.run_command(name, "down")
+            for name in SITES[site]:
+                hosts.run_command(name, "up", "--timeout", 0)
+        load.wait_for_trades()
 
 
 def test_rebooted_survivor_is_blocked_until_the_site_returns(hosts):

@@ -9,6 +9,7 @@
 #include "simulation/liveness.h"
 #include "simulation/rolling_upgrade.h"
 #include "simulation/simulated_standby.h"
+#include "simulation/survivor_reboot.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -110,6 +111,8 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
     check_restored_group(cluster, administrator);
   } else if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.3)) {
     check_early_order(cluster, administrator);
+  } else if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.1)) {
+    check_survivor_reboot(cluster);
   }
   for (Host& host : cluster.hosts) {
     host.kill_process();  // Collects its counters.

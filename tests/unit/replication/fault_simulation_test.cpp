@@ -60,6 +60,42 @@ class FaultSimulation {
     }
   }
 
+  /// Stops a replica while another has long been down, so that the third is its witness. Random
+  /// faults follow, and then the stopped disk's copy may return.
+  void inject_survivor_stops() {
+    for (int round = 0; round < 4 && !testing::Test::HasFailure(); ++round) {
+      repair_faults();
+      ASSERT_TRUE(group.run_until_healthy(20s));
+      const auto down_index = static_cast<std::uint8_t>(group.draw_below(kReplicaCount));
+      const auto index =
+          static_cast<std::uint8_t>((down_index + 1 + group.draw_below(2)) % kReplicaCount);
+      const auto witness_index = static_cast<std::uint8_t>(kReplicaCount - down_index - index);
+      group.kill_replica(down_index);
+      group.run_for(1'400ms);
+      group.get_replica(index).on_stop();
+      group.draw_chance(0.5) ? group.kill_replica(index) : group.cut_power(index);
+      const MemoryDisk::Image image = group.hosts[index].disk.copy_image();
+      const std::function<void()> steps[] = {
+          [&] { group.heal_network(); },
+          [&] { group.isolate_replica(witness_index); },
+          [&] { group.kill_replica(witness_index); },
+          [&] { group.kill_replica(index); },
+          [&] { group.start_replica(down_index); },
+          [&] { group.isolate_replica(witness_index), group.start_replica(down_index); },
+          [&] {
+            group.kill_replica(down_index), group.replace_host(index, image), group.heal_network();
+          },
+      };
+      for (int step = 0; step < 6; ++step) {
+        steps[group.draw_below(std::size(steps))]();
+        group.jitter = group.draw_below(8) * 1ms;
+        group.start_replica(index);
+        group.start_replica(witness_index);
+        wait_for_next_fault();
+      }
+    }
+  }
+
   /// Returns false if the group stays down, which only overlapping power losses may cause.
   bool check_liveness() {
     repair_faults();
@@ -70,7 +106,9 @@ class FaultSimulation {
     EXPECT_TRUE(has_overlapping_loss_ &&
                 group.config.replication.durability == Durability::kReplicated);
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      EXPECT_EQ(group.get_state(index), "blocked");
+      // A start discards unreadable data only if the peers have every commit.
+      const bool is_unreadable = has_bad_sector_[index] && !group.get_replica(index).is_open();
+      EXPECT_EQ(group.get_state(index), is_unreadable ? "failed" : "blocked");
     }
     return false;
   }
@@ -145,6 +183,7 @@ class FaultSimulation {
       disk.corrupt_random_file();
     } else if (group.draw_chance(0.2)) {
       disk.add_random_bad_sector();
+      has_bad_sector_[index] = true;
     } else {
       disk.restore_image(group.draw_chance(0.6) ? old_images_[index] : MemoryDisk::Image{});
     }
@@ -165,6 +204,7 @@ class FaultSimulation {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
       if (group.hosts[index].process && group.get_replica(index).is_serving()) {
         is_recovering_[index] = false;
+        has_bad_sector_[index] = false;
         if (faulty_disk_index_ == index) {
           faulty_disk_index_.reset();
         }
@@ -190,6 +230,7 @@ class FaultSimulation {
   double overlap_probability_;  // Of a data loss while another replica recovers from one.
   bool has_overlapping_loss_ = false;
   std::array<bool, kReplicaCount> is_recovering_{};
+  std::array<bool, kReplicaCount> has_bad_sector_{};
   std::optional<std::uint8_t> faulty_disk_index_;
   std::array<MemoryDisk::Image, kReplicaCount> old_images_;
 };
@@ -240,6 +281,23 @@ TEST(FaultSimulationTest, KeepsEveryCommitWhileLeadersLoseTheirInput) {
     ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
     ASSERT_EQ(simulation.group.stale_read_count, 0);
   }
+}
+
+TEST(FaultSimulationTest, KeepsEveryCommitWhileSurvivorsStop) {
+  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", 20);
+  std::uint64_t restart_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
+    FaultSimulation simulation{seed};
+    simulation.inject_survivor_stops();
+    simulation.check_liveness();
+    ASSERT_FALSE(HasFailure());
+    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
+    ASSERT_EQ(simulation.group.stale_read_count, 0);
+    restart_count += simulation.group.get_total("witnessed_restarts");
+  }
+  EXPECT_GE(restart_count, seed_count);
 }
 
 TEST(FaultSimulationTest, KeepsEveryCommitWhileReplicasLackCpuTime) {

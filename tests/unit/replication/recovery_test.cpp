@@ -66,6 +66,20 @@ TEST_F(RecoveryTest, OldDiskWithACleanStopRecordDoesNotVote) {
   expect_wait_for_replica_0();
 }
 
+TEST_F(RecoveryTest, BackupThatLostItsDiskConfirmsNoReplacedLeader) {
+  isolate_replica(0);
+  ASSERT_TRUE(run_until([&] { return get_total("elections_won") == 2; }, 100ms));
+  run_for(20ms);
+  kill_replica(2);
+  replace_host(1);
+  heal_network();
+  start_replica(1);
+  run_for(100ms);
+  ASSERT_TRUE(get_replica(0).is_leader());
+  EXPECT_FALSE(get_replica(0).is_leadership_confirmed(read_clocks(0)));
+  EXPECT_EQ(stale_read_count, 0);
+}
+
 TEST_F(RecoveryTest, RebootedReplicaIsBlockedUntilItsSecondPeerAnswers) {
   isolate_replica(2);
   stop_replica(1);
@@ -77,10 +91,10 @@ TEST_F(RecoveryTest, RebootedReplicaIsBlockedUntilItsSecondPeerAnswers) {
 }
 
 /// Expected to fail: journal/bugs/survivor_reboot_blocks_group.md.
-TEST_F(RecoveryTest, KnownBugSurvivorRejoinsAfterARebootWhileTheThirdReplicaIsDown) {
+TEST_F(RecoveryTest, KnownBugSurvivorRejoinsAfterAPowerLossWhileTheThirdReplicaIsDown) {
   kill_replica(2);
   run_for(10s);
-  stop_replica(1);
+  cut_power(1);
   start_replica(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_commit(10s)), "run_until_commit");
 }
