@@ -58,15 +58,24 @@ fs::path ArchiveCatalog::get_directory(std::uint8_t generation, std::uint64_t ge
          format_engine_name(node_id_.index);
 }
 
-Result<> ArchiveCatalog::store_manifest(const fs::path& directory, Bytes manifest) const {
+Result<> ArchiveCatalog::store_manifest(const fs::path& directory, Bytes manifest) {
   ByteBuffer payload;
   append_value(payload, cluster_tag_);
   append_bytes(payload, manifest);
   const ByteBuffer content = encode_checksummed_file(kManifestVersion, payload);
   KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
-  return replace_whole_file(directory / kManifestName,
-                            {reinterpret_cast<const char*>(content.data()), content.size()},
-                            kPrivateFileMode);
+  KESTREL_RETURN_IF_ERROR(replace_whole_file(
+      directory / kManifestName, {reinterpret_cast<const char*>(content.data()), content.size()},
+      kPrivateFileMode));
+  const ArchiveManifest decoded = ArchiveManifest::decode(manifest);
+  const std::scoped_lock lock{mutex_};
+  for (auto& [generation, archive] : archives_) {
+    if (archive->directory == directory) {
+      replaced_archives_.push_back(archive);
+      archive = std::make_shared<GenerationArchive>(directory, decoded, archive->replay_genesis);
+    }
+  }
+  return {};
 }
 
 Result<ArchiveCatalog::Lookup> ArchiveCatalog::find_archive(std::uint8_t generation) {

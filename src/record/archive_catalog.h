@@ -36,8 +36,7 @@ class ArchiveCatalog {
   [[nodiscard]] std::filesystem::path get_directory(std::uint8_t generation,
                                                     std::uint64_t genesis_id) const;
   /// Durably replaces the manifest in `directory` by an encoded ArchiveManifest.
-  [[nodiscard]] Result<> store_manifest(const std::filesystem::path& directory,
-                                        Bytes manifest) const;
+  [[nodiscard]] Result<> store_manifest(const std::filesystem::path& directory, Bytes manifest);
   /// An earlier generation's result stays valid for as long as the catalog exists.
   [[nodiscard]] Result<Lookup> find_archive(std::uint8_t generation);
 
@@ -54,8 +53,10 @@ class ArchiveCatalog {
   const std::filesystem::path genesis_path_;
   const std::filesystem::path root_;
   const std::filesystem::path directory_;
-  std::mutex mutex_;  // Guards `archives_`.
+  std::mutex mutex_;  // Guards the next two members.
   std::map<std::uint8_t, std::shared_ptr<const GenerationArchive>> archives_;
+  std::vector<std::shared_ptr<const GenerationArchive>>
+      replaced_archives_;  // Replays refer to them.
 };
 
 }  // namespace kestrel::record

@@ -17,15 +17,22 @@ class RecordPeer {
   /// Returns std::nullopt if it has no archive of `generation`.
   [[nodiscard]] virtual Result<std::optional<ArchiveManifest>> fetch_manifest(
       std::uint8_t generation) = 0;
+  /// Returns the size in bytes of its archive of the current generation.
+  [[nodiscard]] virtual Result<std::uint64_t> fetch_archived_size() = 0;
 };
 
-/// Copies from `peer` what `store` lacks before its live log, while it has capacity. A file that
-/// `peer` has archived goes to the archive, which then is not the same one.
+/// Copies those of the unarchived files of `peer` that `store` lacks before its live log, while it
+/// has capacity.
 [[nodiscard]] Result<> repair_record(RecordStore& store, const Genesis& genesis,
                                      std::uint64_t readable_index, RecordPeer& peer);
 
-/// Copies the archive of each generation before `genesis` that only `peer` has.
-[[nodiscard]] Result<> copy_earlier_archives(RecordStore& store, const Genesis& genesis,
-                                             RecordPeer& peer);
+/// Copies what the archive of `store` lacks of that of `peer`, in each generation through
+/// `genesis`.
+[[nodiscard]] Result<> copy_archives(RecordStore& store, const Genesis& genesis, RecordPeer& peer);
+
+/// A replica of 0.4.0 offers neither manifests nor archived files. Returns whether `peer` is one,
+/// and `store` has an archive of each generation of which `peer` can have one.
+[[nodiscard]] bool has_archives_of_old_peer(RecordStore& store, const Genesis& genesis,
+                                            RecordPeer& peer);
 
 }  // namespace kestrel::record

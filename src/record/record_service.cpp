@@ -94,6 +94,12 @@ class HttpPeer final : public RecordPeer {
                                      : std::nullopt;
   }
 
+  Result<std::uint64_t> fetch_archived_size() override {
+    return send_node_request(deployment_, node_, {"GET", kRecordRangesPath}, kPeerTimeout)
+        .and_then(decode_body<RecordUsage, RecordRange>)
+        .map([](const auto& body) { return body.header.archived_size; });
+  }
+
   Result<> copy_file(std::uint8_t generation, const FileExtent& extent,
                      File& destination) override {
     for (FilePartRequest request{extent}; !should_stop_(); request.offset += kFilePartSize) {
@@ -416,31 +422,36 @@ void RecordService::repair_from_peers(const std::stop_token& stop_token) {
     return;
   }
   const bool has_gap = store_->has_capacity() && find_replayable_ranges(*files).size() > 1;
-  // A record without a gap costs the event loop no task.
-  if (!has_gap && (filling_gauge_.get_value() == 0 || context.genesis.generation == 0)) {
-    return filling_gauge_.set(0);
+  // A complete record costs the event loop no task.
+  if (!has_gap && copied_peers_.count() == kReplicaCount - 1) {
+    return;
   }
   const Deployment& initial = runtime_.get_deployment();
   const Deployment deployment = load_deployment(initial.config_path).value_or(initial);
   const NodeId own_id = context.node_id;
   bool has_copied = false;
   for (std::uint8_t offset = 1; offset < kReplicaCount; ++offset) {
-    const NodeConfig* const node =
-        deployment.find_node(get_replica(own_id, (own_id.replica_index + offset) % kReplicaCount));
+    const std::uint8_t replica_index = (own_id.replica_index + offset) % kReplicaCount;
+    const NodeConfig* const node = deployment.find_node(get_replica(own_id, replica_index));
     const auto status = fetch_status();
     if (node == nullptr || !status) {
       continue;
     }
     HttpPeer peer{deployment, *node,
                   std::bind_front(&RecordService::poll_long_task, this, stop_token)};
-    Result<> result = repair_record(*store_, context.genesis, status->readable_index, peer);
-    if (result && filling_gauge_.get_value() != 0) {
-      result = copy_earlier_archives(*store_, context.genesis, peer);
-    }
-    if (!result) {
+    const Result<> archive_result = has_gap || !copied_peers_[replica_index]
+                                        ? copy_archives(*store_, context.genesis, peer)
+                                        : Result<>{};
+    const Result<> record_result =
+        repair_record(*store_, context.genesis, status->readable_index, peer);
+    if (const Result<>& result = archive_result ? record_result : archive_result; !result) {
       spdlog::debug("the order record is not repaired yet: {}", result.error().message);
     }
-    has_copied = has_copied || result;
+    const bool is_filling = filling_gauge_.get_value() != 0;
+    copied_peers_[replica_index] = archive_result && record_result;
+    has_copied =
+        has_copied || copied_peers_[replica_index] ||
+        (is_filling && record_result && has_archives_of_old_peer(*store_, context.genesis, peer));
   }
   if (has_copied) {
     filling_gauge_.set(0);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <condition_variable>
 #include <thread>
 
@@ -50,6 +51,7 @@ class RecordService {
   const std::shared_ptr<RecordStore> store_;  // Shared with the Disk, which outlives the service.
   Metric& filling_gauge_ = runtime_.get_context().metrics.add_gauge(
       "record_filling", "1 until the order record has first copied what only a peer has");
+  std::bitset<kReplicaCount> copied_peers_;  // The replicas whose archives this process has copied.
 
   /// An applied index that was not yet synced, and when detect_sync_stall saw that.
   std::uint64_t unsynced_index_ = 0;

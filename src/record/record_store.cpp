@@ -14,23 +14,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The record takes at most this part of the space that would be free without it. Three replicas
-/// and their feeds may share a disk.
-constexpr std::uint64_t kFreeSpaceDivisor = 4;
 constexpr std::uint64_t kMinFreeSegmentCount = 4;
 constexpr std::size_t kCopyBatchSize = 4 << 20;
-/// Of the limit. It is above the threshold of the alert, which asks for an `orders archive`.
-constexpr std::uint64_t kSpillPercentage = 90;
 
-bool is_on_same_disk(const fs::path& path, const fs::path& other_path) {
+/// `path` need not exist yet.
+bool is_on_same_disk(fs::path path, const fs::path& other_path) {
   struct stat status{};
   struct stat other_status{};
-  return ::stat(path.c_str(), &status) == 0 && ::stat(other_path.c_str(), &other_status) == 0 &&
-         status.st_dev == other_status.st_dev;
+  while (::stat(path.c_str(), &status) != 0 && errno == ENOENT && path.has_relative_path()) {
+    path = path.parent_path();
+  }
+  return ::stat(other_path.c_str(), &other_status) == 0 && status.st_dev == other_status.st_dev;
 }
 
 RecordFiles list_retained_files(const fs::path& directory) {
   return list_stored_files(directory, FileLocation::kRetained).value_or(RecordFiles{});
+}
+
+std::uint64_t measure_retained_files(const fs::path& directory) {
+  std::uint64_t size = 0;
+  for (const RecordFile& file : list_retained_files(directory)) {
+    size += get_file_size(file.path);
+  }
+  return size;
 }
 
 Result<> rename_durably(const fs::path& path, const fs::path& new_path) {
@@ -98,6 +104,7 @@ RecordStore::RecordStore(const Deployment& deployment, const NodeConfig& node,
       retained_directory_{data_directory_ / "record" / format_generation_name(genesis)},
       catalog_{deployment, node.id, genesis},
       overflow_directory_{catalog_.get_directory() / ("overflow-" + format_node_name(node.id))},
+      budget_{.quota = config_.is_enabled ? config_.quota_bytes : 0},
       size_{metrics.add_gauge("record_bytes", "Size of the order record that is not archived")},
       limit_{metrics.add_gauge("record_limit_bytes", "At this size it keeps no more files")},
       dropped_count_{metrics.add_counter("record_dropped_files_total",
@@ -141,46 +148,68 @@ Result<bool> RecordStore::move_into_record(const std::string& name) {
   const std::uint64_t old_size = get_file_size(new_path);
   const Result<> result = rename_durably(file->path, new_path);
   const std::uint64_t new_size = get_file_size(new_path);  // Only the sync may have failed.
-  const std::scoped_lock lock{mutex_};
-  size_.add(new_size - old_size);
+  count_file_change(retained_directory_, old_size, new_size);
   KESTREL_RETURN_IF_ERROR(result);
+  const std::scoped_lock lock{mutex_};
   damages_.erase(new_path);
   damages_.erase(file->path);
   return true;
 }
 
+RecordBudget RecordStore::get_budget() const {
+  const std::scoped_lock lock{mutex_};
+  return budget_;
+}
+
+void RecordStore::update_budget(const std::function<void(RecordBudget&)>& change) {
+  const std::scoped_lock lock{mutex_};
+  change(budget_);
+  size_.set(budget_.get_size());
+  limit_.set(budget_.get_limit());
+}
+
+void RecordStore::count_file_change(const fs::path& directory, std::uint64_t old_size,
+                                    std::uint64_t new_size) {
+  update_budget([&](RecordBudget& budget) {
+    const auto apply_change = [&](std::uint64_t& size) {
+      size = std::max(size + new_size, old_size) - old_size;
+    };
+    if (directory == retained_directory_) {
+      apply_change(budget.retained_size);
+    } else if (directory == overflow_directory_ && !budget.is_archive_remote) {
+      apply_change(budget.local_overflow_size);
+    }
+  });
+}
+
 void RecordStore::enforce_limit() {
   std::error_code error;
   std::uint64_t free_size = fs::space(data_directory_, error).available;
-  {
-    const std::scoped_lock lock{mutex_};
+  update_budget([&](RecordBudget& budget) {
     if (!std::exchange(is_measured_, true)) {
-      for (const RecordFile& file : list_retained_files(retained_directory_)) {
-        size_.add(get_file_size(file.path));
-      }
+      budget.retained_size = measure_retained_files(retained_directory_);
     }
-    const std::uint64_t overflow_size = local_overflow_size_;
-    const std::uint64_t share = (free_size + size_.get_value() + overflow_size) / kFreeSpaceDivisor;
-    const bool is_disk_full = free_size < min_free_size_ || share <= overflow_size;
-    disk_limit_ = !config_.is_enabled ? 0
-                  : error             ? config_.quota_bytes
-                  : is_disk_full      ? 1
-                                      : share - overflow_size;
-    limit_.set(std::min(config_.quota_bytes, disk_limit_.load()));
-  }
+    budget.set_free_size(error ? std::nullopt : std::optional{free_size}, min_free_size_);
+  });
   if (error || free_size >= min_free_size_ / 2) {
     return;
   }
+  const RecordBudget budget = get_budget();
   RecordFiles files =
-      local_overflow_size_ > 0 ? list_retained_files(overflow_directory_) : RecordFiles{};
+      budget.local_overflow_size > 0 ? list_retained_files(overflow_directory_) : RecordFiles{};
   std::ranges::move(list_retained_files(retained_directory_), std::back_inserter(files));
+  bool can_spill = budget.is_archive_remote && !budget.has_spill_failed;
   for (const RecordFile& file : files) {
-    spdlog::error("deleting {}, because the disk has only {} free bytes", file.path.native(),
-                  free_size);
-    free_size += get_file_size(file.path);
-    remove_retained_file(file);
-    const std::scoped_lock lock{mutex_};
-    dropped_count_.add();
+    const std::uint64_t size = get_file_size(file.path);
+    can_spill = can_spill && spill_file(file);
+    if (fs::exists(file.path, error)) {
+      spdlog::error("deleting {}, because the disk has only {} free bytes", file.path.native(),
+                    free_size);
+      remove_retained_file(file);
+      const std::scoped_lock lock{mutex_};
+      dropped_count_.add();
+    }
+    free_size += size;
     if (free_size >= min_free_size_) {
       break;
     }
@@ -188,21 +217,27 @@ void RecordStore::enforce_limit() {
 }
 
 void RecordStore::spill_files(const std::function<bool()>& should_stop) {
-  const auto is_near_limit = [this] {
-    return config_.is_enabled && size_.get_value() > limit_.get_value() / 100 * kSpillPercentage;
-  };
-  measure_local_overflow();
+  const bool is_remote = !is_on_same_disk(overflow_directory_, data_directory_);
+  const std::uint64_t overflow_size = is_remote ? 0 : measure_retained_files(overflow_directory_);
+  update_budget([&](RecordBudget& budget) {
+    budget.is_archive_remote = is_remote;
+    budget.local_overflow_size = overflow_size;
+  });
   Result<> result;
   for (const RecordFile& file :
-       is_near_limit() ? list_retained_files(retained_directory_) : RecordFiles{}) {
-    if (!result || should_stop() || !is_near_limit()) {
+       get_budget().should_spill() ? list_retained_files(retained_directory_) : RecordFiles{}) {
+    if (!result || should_stop() || !get_budget().should_spill()) {
       break;
     }
-    result = spill_file(file);
+    // `should_stop` enforces the limit, which can move the file.
+    if (std::error_code error; fs::exists(file.path, error) || error) {
+      result = spill_file(file);
+    }
   }
-  if (!has_spill_failed_.exchange(!result) && !result) {
+  if (!result && !get_budget().has_spill_failed) {
     spdlog::error("the order record cannot move files to the archive: {}", result.error().message);
   }
+  update_budget([&](RecordBudget& budget) { budget.has_spill_failed = !result; });
 }
 
 /// A damaged file stays, because only archive_files checks that other files have its content.
@@ -210,30 +245,22 @@ Result<> RecordStore::spill_file(const RecordFile& file) {
   if (const std::scoped_lock lock{mutex_}; damages_.contains(file.path)) {
     return {};
   }
-  KESTREL_RETURN_IF_ERROR(create_durable_directories(overflow_directory_));
-  const std::uint64_t size = get_file_size(file.path);
-  if (std::error_code error;
-      fs::space(overflow_directory_, error).available < min_free_size_ + size) {
-    return make_error("{} has no room for {} bytes", overflow_directory_.native(), size);
-  }
+  KESTREL_RETURN_IF_ERROR(check_free_space(overflow_directory_, get_file_size(file.path)));
   if (Result<> result =
           add_file(overflow_directory_, file, std::bind_front(copy_content, file.path));
       !result) {
     return verify_file(file) == false ? Result<>{} : result;
   }
   remove_retained_file(file);
-  local_overflow_size_ += is_on_same_disk(overflow_directory_, data_directory_) ? size : 0;
   return {};
 }
 
-void RecordStore::measure_local_overflow() {
-  std::uint64_t size = 0;
-  if (is_on_same_disk(overflow_directory_, data_directory_)) {
-    for (const RecordFile& file : list_retained_files(overflow_directory_)) {
-      size += get_file_size(file.path);
-    }
+Result<> RecordStore::check_free_space(const fs::path& directory, std::uint64_t size) const {
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
+  if (std::error_code error; fs::space(directory, error).available < min_free_size_ + size) {
+    return make_error("{} has less than {} free bytes", directory.native(), min_free_size_ + size);
   }
-  local_overflow_size_ = size;
+  return {};
 }
 
 Result<RecordFiles> RecordStore::list_files(std::uint64_t readable_index) {
@@ -278,6 +305,10 @@ Result<RecordFiles> RecordStore::list_archived_files(std::uint8_t generation) {
     }
     directory = lookup->archive->directory;
   }
+  return list_archived_files(directory);
+}
+
+Result<RecordFiles> RecordStore::list_archived_files(const fs::path& directory) {
   auto files = list_stored_files(directory, FileLocation::kArchived);
   KESTREL_RETURN_IF_ERROR(files);
   apply_corruption(*files);
@@ -359,8 +390,8 @@ Result<> RecordStore::add_file(const fs::path& directory, const FileExtent& exte
     ::unlink(temporary.path.c_str());
     return result;
   }
+  count_file_change(directory, old_size, get_file_size(path));
   const std::scoped_lock lock{mutex_};
-  size_.add(directory == retained_directory_ ? get_file_size(path) - old_size : 0);
   damages_.erase(path);
   return {};
 }
@@ -439,9 +470,8 @@ Result<> RecordStore::archive_file(const RecordFile& file, const RecordFiles& ar
 
 void RecordStore::remove_retained_file(const RecordFile& file) {
   const std::uint64_t size = get_file_size(file.path);
-  if (::unlink(file.path.c_str()) == 0 && file.path.parent_path() == retained_directory_) {
-    const std::scoped_lock lock{mutex_};
-    size_.set(size_.get_value() - std::min(size, size_.get_value()));
+  if (::unlink(file.path.c_str()) == 0) {
+    count_file_change(file.path.parent_path(), size, 0);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -9,6 +8,7 @@
 #include "core/metrics.h"
 #include "core/reference_data.h"
 #include "record/archive_catalog.h"
+#include "record/record_budget.h"
 #include "record/record_files.h"
 #include "storage/disk.h"
 
@@ -27,15 +27,13 @@ class RecordStore {
   /// the record is disabled or full. It is the Disk's retire handler. An I/O error is an error only
   /// while the disk has room to keep the file where it is.
   [[nodiscard]] Result<bool> retain_file(const std::string& name);
-  /// Measures the record and its disk. If that is about to fill, deletes the oldest retained files.
+  /// Measures the record and its disk. If that is about to fill, it spills the oldest retained
+  /// files to another disk, or else deletes them.
   void enforce_limit();
   /// If the record is near its limit, moves its oldest retained files to this replica's overflow
   /// directory in the archive. They stay retained files there, until archive_files takes them.
   void spill_files(const std::function<bool()>& should_stop);
-  /// The record can exceed its quota while spill_files succeeds, but never its share of the disk.
-  [[nodiscard]] bool has_capacity() const {
-    return size_.get_value() < (has_spill_failed_ ? limit_.get_value() : disk_limit_.load());
-  }
+  [[nodiscard]] bool has_capacity() const { return get_budget().has_capacity(); }
   [[nodiscard]] std::uint64_t get_retained_size() const { return size_.get_value(); }
   [[nodiscard]] std::uint64_t get_size_limit() const { return limit_.get_value(); }
 
@@ -46,11 +44,15 @@ class RecordStore {
   /// As above, but does not access the archive, which may be remote.
   [[nodiscard]] Result<RecordFiles> list_local_files(std::uint64_t readable_index);
   [[nodiscard]] Result<RecordFiles> list_archived_files(std::uint8_t generation);
+  [[nodiscard]] Result<RecordFiles> list_archived_files(const std::filesystem::path& directory);
   /// `file` is usable only through its `last_index`, and a checkpoint not at all. With a
   /// `read_error`, that lasts until retry_unreadable_files succeeds. Returns a description.
   Error mark_damage(const RecordFile& file, const std::optional<Error>& read_error);
   void retry_unreadable_files();
 
+  /// Creates `directory`. Fails if a copy of `size` bytes there could leave a log too little space.
+  [[nodiscard]] Result<> check_free_space(const std::filesystem::path& directory,
+                                          std::uint64_t size) const;
   /// Durably adds a retained or archived file, after it has read it back.
   [[nodiscard]] Result<> add_file(const FileExtent& extent, const FileProducer& write_content);
   /// Likewise, to `directory`.
@@ -79,7 +81,11 @@ class RecordStore {
   [[nodiscard]] Result<bool> verify_file(const RecordFile& file);
   [[nodiscard]] Result<> archive_file(const RecordFile& file, const RecordFiles& archived_files);
   [[nodiscard]] Result<> spill_file(const RecordFile& file);
-  void measure_local_overflow();
+  [[nodiscard]] RecordBudget get_budget() const;
+  /// Also sets the gauges.
+  void update_budget(const std::function<void(RecordBudget&)>& change);
+  void count_file_change(const std::filesystem::path& directory, std::uint64_t old_size,
+                         std::uint64_t new_size);
   void remove_retained_file(const RecordFile& file);
 
   const RecordConfig config_;
@@ -91,13 +97,10 @@ class RecordStore {
   ArchiveCatalog catalog_;
   const std::filesystem::path overflow_directory_;
 
-  std::atomic<bool> has_spill_failed_ = false;
-  std::atomic<std::uint64_t> disk_limit_ = 0;
-  std::atomic<std::uint64_t> local_overflow_size_ = 0;  // 0 if the archive is on another disk.
-
-  std::mutex mutex_;  // Guards the members below, and the writes of the metrics.
+  mutable std::mutex mutex_;  // Guards the members below, and the writes of the metrics.
   std::map<std::filesystem::path, Damage> damages_;
   bool is_measured_ = false;
+  RecordBudget budget_;
   Metric& size_;
   Metric& limit_;
   Metric& dropped_count_;

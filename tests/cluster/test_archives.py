@@ -1,7 +1,5 @@
 """Tests that an archived day exports unchanged, or is refused, whatever happens to the cluster."""
 
-import shutil
-
 import pytest
 
 from support.hosts import Hosts
@@ -192,28 +190,15 @@ def test_archives_on_each_host_survive_the_replacement_of_all_hosts(init_exchang
     hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)
     desk = RiskDesk(hosts.cluster)
     first_rows = record_day()
-    for name in "abc":
-        hosts.run_command(name, "down")
-    hosts.run_command("a", "new-generation", "--accept-data-loss", "--generation=1", *(
-        f"--source={path}" for name in "abc"
-        for path in hosts.directories[name].glob("data/sequencer-?")))
-    genesis_path = hosts.directories["a"] / "genesis.bin"
-    shutil.copy(genesis_path, hosts.cluster.directory)
-    for name in "bc":
-        hosts.run_command(name, "new-generation", "--accept-data-loss", "--genesis", genesis_path)
-    hosts.start_nodes("abc")
+    hosts.start_new_generation("abc", 1)
     desk.start_day()
     second_rows = record_day()
     desk.start_day()
     open_session(hosts.cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(8000)
     third_rows = desk.export_orders()
 
-    names = list("abc")
     for old_name, new_name in zip("abc", "def"):
-        hosts.cluster.run_command("move", old_name, "--to", hosts.get_entry(new_name))
-        hosts.install_host(new_name)
-        names.append(new_name)
-        hosts.apply_config(names)
+        hosts.replace_host(old_name, new_name)
     desk = RiskDesk(hosts.cluster)
     assert export_archive(desk) == first_rows
     assert desk.export_orders("--day-number=2") == second_rows

@@ -270,7 +270,8 @@ def test_full_record_loses_no_event_while_the_archive_has_room(start_exchange):
                or max(cluster.fetch_metrics("engine-0", "record_dropped_files_total")) > 0,
                "twice the quota")
     assert cluster.fetch_metrics("engine-0", "record_dropped_files_total") == [0, 0, 0]
-    wait_until(lambda: max(cluster.fetch_metrics("engine-0", "record_bytes")) < quota_size)
+    wait_for_value(lambda: fetch_replica_field(desk, "state"), ["on"] * 3)
+    wait_until(lambda: fetch_replica_field(desk, "bytes")[0] - measure_overflow() < quota_size)
     desk.end_day()
     rows = desk.export_orders()
     check_complete_export(rows, session)

@@ -52,3 +52,26 @@ class Hosts:
             shutil.copy(self.cluster.config_path, self.directories[name])
             self.run_command(name, "reload")
         self.start_nodes({node["host"] for node in self.cluster.config["nodes"]} & set(names))
+
+    def replace_host(self, old_name, new_name):
+        """Move the nodes of `old_name` to a new host, as the runbook says."""
+        self.cluster.run_command("move", old_name, "--to", self.get_entry(new_name))
+        self.install_host(new_name)
+        self.apply_config(list(self.directories))
+
+    def start_new_generation(self, names, generation):
+        """`names` are the hosts that have nodes."""
+        first_name, *other_names = names
+        for name in names:
+            self.run_command(name, "down")
+        self.run_command(first_name, "new-generation", "--accept-data-loss",
+                         f"--generation={generation}",
+                         *(f"--source={path}" for name in names
+                           for path in self.directories[name].glob("data/sequencer-*")
+                           if "generation" not in path.name))
+        genesis_path = shutil.copy(self.directories[first_name] / "genesis.bin",
+                                   self.cluster.directory)
+        for name in other_names:
+            self.run_command(name, "new-generation", "--accept-data-loss", "--genesis",
+                             genesis_path)
+        self.start_nodes(names)

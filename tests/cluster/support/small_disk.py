@@ -24,7 +24,8 @@ class SmallDisk:
             ["unshare", *user_options, "--mount", "sh", "-c", script, directory],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert self._process.stdout.readline() == b"mounted\n", "cannot mount a private tmpfs"
-        self._filler_path = pathlib.Path(f"/proc/{self._process.pid}/root{directory}/filler")
+        self.directory = pathlib.Path(f"/proc/{self._process.pid}/root{directory}")  # From outside.
+        self._filler_path = self.directory / "filler"
         self._cluster = cluster
 
     def __enter__(self):
