@@ -10,6 +10,9 @@ Cause: A connection is one ordered stream, so the gateway reaches the cancel onl
 
 Fix: None. The gateway could refuse those orders, but cannot tell this client from a bulk upload with blocking writes, all of whose orders are accepted today. That needs a login setting, which is a new feature.
 
+The only other way past an order is to store it. A client that keeps sending faster than the engine answers fills any store, and its next cancel is then behind full socket buffers again, plus the store's pace.
+So with bounded memory, only refusals bound this delay. A store would help a finite burst, and was not built.
+
 Test: `FairnessTest.KnownBugCancelPassesTheUnreadOrdersOfAPlainClient`.
 
 Cost: None.

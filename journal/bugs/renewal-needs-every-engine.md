@@ -1,6 +1,6 @@
 # renewal-needs-every-engine: a desk action stops an account at every engine while one engine is down
 
-Status: fixed for a trade break. Open for `set-mode net` and a first position limit. It is an outage of that account, and no answer is wrong.
+Status: fixed for a trade break, and for each order that does not depend on the new counters. Open for an order under a first position limit, and one that fits only by netting. No answer is wrong.
 
 Found by: a model tester.
 
@@ -11,8 +11,12 @@ Cause: Each action acquired a new epoch for its counters, and an epoch is active
 Fix: An active account's owner corrects its counters from the break's event, unless its fence reply had the break. See [trade breaks](../trade-breaks.md#net-exposure-and-credit).
 
 The other two actions need counters that a gross account does not keep. Keeping them always costs each order a cache line ([net limits](../net-limits.md#who-keeps-the-counters)), and an engine refuses a second fence of one epoch.
-The remaining design is an epoch that is active at the engines that have replied, with the previous epoch's gross exposure as its bound. It changes the rule behind P1 and P2, and was not built.
+So they still take a new epoch, but only once every engine has answered a barrier. Until then the old epoch trades on: gross exposure is never below a side's net exposure, and other
+instruments and sides need no position. The other orders, balance queries of a net account and its withdrawals wait.
 
-Test: `BreakTest`, and `BREAK_NET` in models/credit.pml. `FirstCounterTest.KnownBugNeedsNoOtherEngine` shows the rest.
+The remaining design is a request for one engine's counters under the current epoch, since a position concerns one engine. It needs a new engine message, and was not built.
+Deriving the counters from the responses was dropped: the gateway cannot tell which breaks and executions on the stream they include without a count for each engine on the order path.
 
-Cost: 8 bytes for each engine and logged-in account. A break no longer holds the account's orders.
+Test: `BreakTest`, `FirstCounterTest`, and `BREAK_NET` in models/credit.pml. `FirstLimitTest.KnownBugLimitedOrderNeedsNoOtherEngine` shows the rest.
+
+Cost: 8 bytes for each engine and logged-in account. A break no longer holds the account's orders. The other two actions take one more round trip.

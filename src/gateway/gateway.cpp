@@ -386,16 +386,18 @@ void Gateway::on_control_event(const StreamEvent& event) {
              account->get_state() == AccountState::kActive) {
     account->apply_break(event.get_body<TradeBreak>());
     accounts_.mark_changed(*account);
-  } else if (event.type == EventType::kTradeBroken ||
-             (was_gross && account->get_ledger().is_net())) {
+  } else if (event.type == EventType::kTradeBroken) {
     ownership_.reacquire_account(*account);  // The fence replies have each side's counter.
+  } else if (was_gross && account->get_ledger().is_net() &&
+             account->get_state() == AccountState::kActive) {
+    account->on_net_mode_set();
   }
 }
 
 void Gateway::on_position_limit_set(const PositionLimit& limit) {
   Account* const account = accounts_.find_current(limit.account_id);
   if (account != nullptr && !limit.is_removal() && account->lacks_position_check()) {
-    ownership_.reacquire_account(*account);
+    account->request_renewal();
   }
 }
 

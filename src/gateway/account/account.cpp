@@ -211,7 +211,8 @@ inline bool Account::approve_spend(const ClientRequest& request, const Reservati
 // A request that fits must not depend on an engine that is down.
 bool Account::may_get_release() const {
   const std::optional<Usage> releasable = orders_.get_releasable();
-  return (!releasable || releasable->amount > 0) && orders_.expects_answers();
+  return ((!releasable || releasable->amount > 0) && orders_.expects_answers()) ||
+         risk_.is_exposure_overstated();
 }
 
 HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arrival_time) {
@@ -231,7 +232,7 @@ HoldReason Account::decide_enter(const ClientRequest& request, MonotonicTime arr
     return engine.is_day_overdue() ? reject_request(request, RejectReason::kUnavailable)
                                    : HoldReason::kMarketOpen;
   }
-  if (has_position_check_) [[unlikely]] {
+  if (has_position_check_ || is_renewal_due_) [[unlikely]] {
     if (const auto hold_reason = check_position(request, *instrument, terms.side, terms.quantity)) {
       return *hold_reason;
     }
@@ -306,7 +307,8 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
       return HoldReason::kReleases;
     }
   }
-  if (has_position_check_ && order.open_quantity > old_terms.quantity) [[unlikely]] {
+  if ((has_position_check_ || is_renewal_due_) && order.open_quantity > old_terms.quantity)
+      [[unlikely]] {
     const std::int64_t added_quantity = std::int64_t{order.open_quantity} - original->open_quantity;
     if (const auto hold_reason = check_position(request, instrument, order.side, added_quantity)) {
       return *hold_reason;
@@ -324,6 +326,9 @@ HoldReason Account::decide_replace(const ClientRequest& request, MonotonicTime a
 }
 
 HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required, Side side) {
+  if (risk_.is_exposure_overstated()) {
+    return HoldReason::kReleases;
+  }
   const std::optional<RejectReason> reason = risk_.check_shortfall(required, is_buy(side), orders_);
   return reason ? reject_request(request, *reason) : HoldReason::kReleases;
 }
@@ -340,6 +345,9 @@ std::optional<HoldReason> Account::check_position(const ClientRequest& request,
   if (max_quantity == PositionLimit::kUnlimited) {
     return std::nullopt;
   }
+  if (!has_position_check_) {
+    return HoldReason::kReleases;  // The barriers of request_renewal are unanswered.
+  }
   const auto position =
       positions_->find_fenced_position(instrument, get_context().day.get_number());
   if (!position) {
@@ -347,6 +355,7 @@ std::optional<HoldReason> Account::check_position(const ClientRequest& request,
                ? reject_request(request, RejectReason::kUnavailable)
                : HoldReason::kLogin;
   }
+  position_check_->release_retained_shares(orders_.get_oldest_position());
   if (position_check_->fits_limit(instrument.id, is_buy(side), *position, added_quantity,
                                   max_quantity)) {
     return std::nullopt;
@@ -383,6 +392,9 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   }
   ids_.mark_used(has_position_check_ ? apply_counted_response(response, follows_fence)
                                      : orders_.on_response(response));
+  if (is_renewal_due_ && !orders_.has_pending_barriers()) [[unlikely]] {
+    ownership_.mark_epoch_stale();
+  }
   if (is_stale) [[unlikely]] {
     // The engine cannot tell a kill from a move. A later grant proves that it was no move.
     if (ownership_.is_moved()) {
@@ -407,8 +419,19 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   if (!ownership_.is_active()) {
     return orders_.on_response(response);
   }
-  position_check_->remove_open_order(orders_.find_order(message.order_id));
-  if (message.outcome == Outcome::kReplaced && orders_.find_order(message.order_id) != nullptr) {
+  const Order* const order = orders_.find_order(message.order_id);
+  position_check_->remove_open_order(order);
+  if (const auto position = orders_.find_later_position(response);
+      position && order != nullptr &&
+      (message.outcome == Outcome::kCanceled || message.outcome == Outcome::kModified)) {
+    position_check_->release_retained_shares(orders_.get_oldest_position());
+    position_check_->retain_shares(*order,
+                                   message.outcome == Outcome::kCanceled
+                                       ? message.quantity
+                                       : order->open_quantity - message.quantity,
+                                   *position);
+  }
+  if (message.outcome == Outcome::kReplaced && order != nullptr) {
     position_check_->remove_open_order(orders_.find_order(message.get_original_order_id()));
   }
   const OrderId used_order_id = orders_.on_response(response);
@@ -625,6 +648,13 @@ void Account::activate_if_complete() {
   }
 }
 
+void Account::request_renewal() {
+  if (!is_renewal_due_) {
+    is_renewal_due_ = true;
+    orders_.send_barriers(orders_.get_allowed_engines());
+  }
+}
+
 void Account::request_positions() {
   if (ownership_.is_active() && !positions_) {
     set_positions(std::make_unique<DayPositions>());
@@ -670,6 +700,7 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect, const GrantSco
 
 void Account::deactivate(AccountState state) {
   ownership_.deactivate(state, get_ledger_sequence());
+  is_renewal_due_ = false;
   set_positions(nullptr);
   if (state == AccountState::kMoved) {
     orders_.stop_reductions();

@@ -336,9 +336,9 @@ void OrderTracker::send_mass_cancel(EngineId engine_id, const MassCancelRequest&
   send_request(engine_id, request, pending);
 }
 
-void OrderTracker::send_barriers() {
+void OrderTracker::send_barriers(EngineSet engines) {
   // No order is restated without a session.
-  EngineSet engines = client_.sink == nullptr ? allowed_engines_ : EngineSet{};
+  engines |= client_.sink == nullptr ? allowed_engines_ : EngineSet{};
   orders_.visit_entries([&](const Order& order) { engines.set(to_underlying(order.engine_id)); });
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     if (engines[index]) {
@@ -710,6 +710,18 @@ void OrderTracker::mark_previous_day_orders(EngineSet engines) {
 
 std::optional<Usage> OrderTracker::get_releasable() const {
   return unbounded_count_ > 0 ? std::nullopt : std::optional{bound_.get_releasable()};
+}
+
+std::optional<RequestPosition> OrderTracker::find_later_position(
+    const EngineResponse& response) const {
+  std::optional<RequestPosition> position;
+  if (response.request) {
+    position = response.request->position;
+  } else if (response.message.outcome == Outcome::kCanceled &&
+             response.message.code == to_underlying(CancelReason::kUser)) {
+    position = rare_state_->mass_cancels.find_oldest_position(response.engine_id);
+  }
+  return position && bound_.follows_held_request(*position) ? position : std::nullopt;
 }
 
 bool OrderTracker::may_change_order(const Order& order) const {

@@ -98,9 +98,10 @@ class OrderTracker {
   /// has_pending_requests ignores it, because the order's restatement causes a second copy.
   void send_unrestated_reduction(EngineId engine_id, const ClientRequest& request);
 
-  /// Sends a request without effect to each engine at which the account may have an order. Its
-  /// answer follows every release that the engine has made so far, for the risk desk too.
-  void send_barriers();
+  /// Sends a request without effect to `engines`, and to each at which the account may have an
+  /// order. Its answer follows every release that the engine has made so far, for the risk desk
+  /// too.
+  void send_barriers(EngineSet engines = {});
   [[nodiscard]] bool has_pending_barriers() const { return barrier_count_ > 0; }
 
   /// Returns the id of today's Replace that the response shows to be used up, or else 0.
@@ -158,6 +159,10 @@ class OrderTracker {
   [[nodiscard]] Money get_later_released(bool is_buy) const {
     return bound_.get_later_released(is_buy);
   }
+  /// Returns the position of the reduction that has caused `response`, if it has overtaken a
+  /// request that is still held. Call it before on_response.
+  [[nodiscard]] std::optional<RequestPosition> find_later_position(
+      const EngineResponse& response) const;
   /// Returns whether unanswered requests may close `order` or execute against it.
   [[nodiscard]] bool may_change_order(const Order& order) const;
   /// Returns whether an unanswered order may execute against the account's own orders.

@@ -72,7 +72,7 @@ void add_balance(const Account& account, ouch::AccountQueryResponse& response) {
     if (ledger.filled < kMaxFilled) {
       response.filled = ledger.filled;
     }
-    if (ledger.is_net()) {
+    if (ledger.is_net() && !account.get_risk().is_exposure_overstated()) {
       response.buy_exposure = account.get_risk().get_exposure(true);
       response.sell_exposure = account.get_risk().get_exposure(false);
     }
@@ -174,7 +174,9 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
     return false;
   }
   if (!account.was_killed_at(arrival_time)) {
-    return account.get_state() == AccountState::kActive && !awaits_positions(account, request);
+    return (request.is_balance_query ? account.has_exact_exposure()
+                                     : account.get_state() == AccountState::kActive) &&
+           !awaits_positions(account, request);
   }
   if (account.has_final_ledger()) {
     return !request.is_balance_query || account.get_killed_load_time() >= arrival_time ||

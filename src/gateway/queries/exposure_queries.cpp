@@ -31,7 +31,7 @@ void answer_exposure_request(const Datagram& datagram, const AccountTable& accou
   while (const auto account_id = consume_value<AccountId>(payload)) {
     const Account* const account = accounts.find_current(*account_id);
     // An account that only a withdrawal has acquired does not track its orders.
-    if (account != nullptr && account->get_state() == AccountState::kActive &&
+    if (account != nullptr && account->has_exact_exposure() &&
         account->get_client().sink != nullptr) {
       exposures.push_back({.account_id = *account_id,
                            .open_order_count = account->get_orders().get_chain_count(),

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <queue>
 #include <vector>
 
 #include "gateway/orders/order_tracker.h"
@@ -35,8 +36,25 @@ class PositionCheck {
   /// Both ignore null.
   void add_open_order(const Order* order) { count_open_order(order, 1); }
   void remove_open_order(const Order* order) { count_open_order(order, -1); }
+  /// Counts `quantity` shares of `order`, which the reduction at `position` has removed, for the
+  /// held requests that it has overtaken.
+  void retain_shares(const Order& order, Quantity quantity, RequestPosition position) {
+    counts_[order.instrument_id][is_buy(order.side)] += quantity;
+    retained_shares_.push({position, order.instrument_id, is_buy(order.side), quantity});
+  }
+  /// `oldest_position` is that of the oldest undecided request.
+  void release_retained_shares(RequestPosition oldest_position) {
+    for (; !retained_shares_.empty() && !is_later(retained_shares_.top().position, oldest_position);
+         retained_shares_.pop()) {
+      const RetainedShares& shares = retained_shares_.top();
+      counts_[shares.instrument_id][shares.is_buy] -= shares.quantity;
+    }
+  }
   /// The orders and executions of the previous day no longer count.
-  void start_day() { counts_.clear(); }
+  void start_day() {
+    counts_.clear();
+    retained_shares_ = {};
+  }
 
   /// Returns whether `added_quantity` more shares on the side `is_buy` stay within `max_quantity`.
   [[nodiscard]] bool fits_limit(InstrumentId instrument_id, bool is_buy, Position fenced_position,
@@ -49,6 +67,20 @@ class PositionCheck {
 
  private:
   using Counts = std::array<std::int64_t, 2>;  // For sells, and for buys.
+
+  struct RetainedShares {
+    RequestPosition position = 0;
+    InstrumentId instrument_id{};
+    bool is_buy = false;
+    Quantity quantity = 0;
+
+    /// Puts the earliest position at the top of the queue.
+    bool operator<(const RetainedShares& other) const { return is_later(position, other.position); }
+  };
+
+  [[nodiscard]] static bool is_later(RequestPosition position, RequestPosition other) {
+    return static_cast<std::int32_t>(position - other) > 0;
+  }
 
   void count_execution(InstrumentId instrument_id, bool is_buy, std::int64_t quantity) {
     Counts& counts = counts_[instrument_id];
@@ -63,6 +95,7 @@ class PositionCheck {
 
   std::vector<FenceReply> fence_replies_;  // Of this epoch, by engine.
   boost::unordered_flat_map<InstrumentId, Counts> counts_;
+  std::priority_queue<RetainedShares> retained_shares_;  // `counts_` includes them.
 };
 
 }  // namespace kestrel::gateway

@@ -94,6 +94,9 @@ class ReleaseBound {
     }
   }
 
+  [[nodiscard]] bool follows_held_request(RequestPosition position) const {
+    return get_share_index(position) < held_count_;
+  }
   /// Returns the most that the earlier unanswered requests can release.
   [[nodiscard]] Usage get_releasable() const { return releasable_; }
   /// Returns what the later requests have released. The oldest undecided one must not use it.
@@ -121,10 +124,12 @@ class ReleaseBound {
     Money released_buys;
   };
 
+  [[nodiscard]] std::uint32_t get_share_index(RequestPosition position) const {
+    return position - oldest_position_ - 1;
+  }
   /// Returns null if no held request precedes `position`.
   [[nodiscard]] LaterRelease* find_later_release(RequestPosition position) {
-    const std::uint32_t index = position - oldest_position_ - 1;
-    return index < held_count_ ? &later_->shares[index] : nullptr;
+    return follows_held_request(position) ? &later_->shares[get_share_index(position)] : nullptr;
   }
 
   Usage releasable_;

@@ -34,7 +34,7 @@ void RiskCheck::apply_to_sides(const EngineResponse& response) {
 }
 
 Money RiskCheck::get_exposure(bool is_buy) const {
-  return ledger_.is_net()
+  return ledger_.is_net() && !are_side_counters_invalid_
              ? net_exposure_.get_exposure(ledger_, is_buy) + exposure_.get_pending_withdrawals()
              : ledger_.filled + get_reserved();
 }
@@ -60,6 +60,7 @@ void RiskCheck::release_withdrawal(RequestId request_id) {
 void RiskCheck::reset_exposure() {
   exposure_ = {};
   net_exposure_ = {};
+  are_side_counters_invalid_ = false;
   withdrawals_.clear();
 }
 

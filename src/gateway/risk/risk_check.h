@@ -1,7 +1,8 @@
 #pragma once
 
+#include <boost/container/options.hpp>
+#include <boost/container/vector.hpp>
 #include <optional>
-#include <vector>
 
 #include "gateway/orders/order_tracker.h"
 #include "gateway/risk/exposure.h"
@@ -90,6 +91,13 @@ class RiskCheck {
   void release_amount(Money amount) { exposure_.release(amount); }
   /// An account that is active in gross mode skips this, so a switch to net mode needs a new epoch.
   void apply_to_sides(const EngineResponse& response);
+  /// The account has switched to net mode. Until reset_exposure, its gross exposure stands for each
+  /// side's, which is never higher.
+  void invalidate_side_counters() { are_side_counters_invalid_ = true; }
+  /// If true, a request that does not fit may yet be within the balance.
+  [[nodiscard]] bool is_exposure_overstated() const {
+    return ledger_.is_net() && are_side_counters_invalid_;
+  }
   /// `execution` was broken after its engine's fence reply.
   void apply_break(const TradeBreak& execution) {
     net_exposure_.apply_break(is_buy(execution.side), execution.get_value());
@@ -149,7 +157,7 @@ class RiskCheck {
 
   // Both leave out what later reductions have released.
   [[nodiscard]] Money get_available_in_order(bool is_buy, const OrderTracker& orders) const {
-    if (ledger_.is_net()) [[unlikely]] {
+    if (ledger_.is_net() && !are_side_counters_invalid_) [[unlikely]] {
       return ledger_.balance - get_exposure(is_buy) - orders.get_later_released(is_buy);
     }
     return exposure_.get_available(ledger_) -
@@ -163,8 +171,13 @@ class RiskCheck {
   Exposure exposure_;
   AccountLedger ledger_;
   NetExposure net_exposure_;  // Follows the `carried_position` that it reads.
+  bool are_side_counters_invalid_ = false;
   RateLimiter rate_limiter_;
-  std::vector<Transfer> withdrawals_;  // Reserved.
+  /// Reserved. With 32-bit sizes, the Account fits its AccountMemory.
+  boost::container::vector<
+      Transfer, void,
+      boost::container::vector_options_t<boost::container::stored_size<std::uint32_t>>>
+      withdrawals_;
 };
 
 }  // namespace kestrel::gateway

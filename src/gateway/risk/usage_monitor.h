@@ -26,7 +26,7 @@ class UsageMonitor {
         slots.size(), next_index_ + slots.size() * period / kRoundDuration + 1);
     for (; next_index_ < end; ++next_index_) {
       if (const Account* const account = slots[next_index_].get();
-          account != nullptr && account->get_state() == AccountState::kActive) {
+          account != nullptr && account->has_exact_exposure()) {
         count_account(*account);
       }
     }

@@ -114,7 +114,7 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
       (wait_duration >= kForwardTimeout && can_forward(waiting.request, account));
   const auto wait_status =
       has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;
-  if (account->get_state() != AccountState::kActive || context_.stream.must_wait_for_stream() ||
+  if (!account->has_exact_exposure() || context_.stream.must_wait_for_stream() ||
       context_.stream.get_applied_sequence() < waiting.request.sequence) {
     return wait_status;
   }

@@ -111,14 +111,6 @@ bool ConflictIndex::has_conflict(OrderId order_id, BookSide side, Price price) c
          has_crossing_order(side, price);
 }
 
-bool ConflictIndex::has_order_request(BookSide side) const {
-  if (!is_indexed_) {
-    return has_enter([&](const HeldRequest& held) { return held.book_side.side == side; });
-  }
-  const auto entry = prices_.lower_bound({side, Price{}});
-  return entry != prices_.end() && entry->first == side;
-}
-
 bool ConflictIndex::is_order_named(OrderId order_id) const {
   if (!is_indexed_) {
     return has_enter([&](const HeldRequest& held) { return held.request.order_id == order_id; });

@@ -12,8 +12,8 @@ namespace kestrel::gateway {
 
 /// Indexes an account's undecided held requests by the orders that they concern, to tell whether a
 /// reduction can go ahead of them without changing an outcome. It cannot if one of them names its
-/// order, could trade with it, or is a Mass Cancel that may select it. Nor can it if they share a
-/// position limit. ReleaseBound covers the only other effect, that on the account's other limits.
+/// order, could trade with it, or is a Mass Cancel that may select it. ReleaseBound and
+/// PositionCheck cover the only other effect, that on the account's limits.
 ///
 /// Most queues hold a few Enters for one round trip. Those are scanned instead of indexed.
 class ConflictIndex {
@@ -30,8 +30,6 @@ class ConflictIndex {
   /// Returns whether a reduction of an open order has to wait for an Enter, Replace or Mass
   /// Cancel. It also has to follow the order's earlier reductions.
   [[nodiscard]] bool has_conflict(OrderId order_id, BookSide side, Price price) const;
-  /// Returns whether an Enter or Replace is known to be for `side`.
-  [[nodiscard]] bool has_order_request(BookSide side) const;
   /// Returns whether an Enter or Replace has `order_id` as its id or its original's.
   [[nodiscard]] bool is_order_named(OrderId order_id) const;
   /// Returns null if no Cancel or Modify of the order is indexed.

@@ -93,8 +93,10 @@ void ReductionScheduler::retry_reductions(OrderId order_id) {
   }
 }
 
-void ReductionScheduler::expire_blocking_requests(RejectReason reason) {
+bool ReductionScheduler::expire_blocking_requests(RejectReason reason, bool is_outage) {
   WaitingReductions reductions;
+  CanceledOrders canceled_orders;
+  bool has_expired_request = false;
   holds_.visit_requests_backwards([&](HeldRequest& held) {
     const ClientRequest& request = held.request;
     if (held.is_done) {
@@ -103,33 +105,25 @@ void ReductionScheduler::expire_blocking_requests(RejectReason reason) {
     if (request.type >= RequestType::kCancel) {
       const Order* const order = find_restated_order(ownership_, orders_, request.order_id);
       if (order != nullptr && order->get_uncanceled_quantity() > 0) {
-        reductions.add_order(order->id, get_book_side(*order), order->price,
-                             has_position_limit(*order));
+        reductions.add_order(order->id, get_book_side(*order), order->price);
       }
     } else if (request.type == RequestType::kMassCancel) {
       if (const auto filter = resolve_filter(request); filter && orders_.may_have_orders(*filter)) {
         reductions.add_mass_cancel(request);
       }
-    } else if (held.may_send_order() && reductions.is_blocked_by(held)) {
+    } else if (held.may_send_order() && reductions.is_blocked_by(held) &&
+               (is_outage || canceled_orders.contains(held))) {
       held.expiry_reason = reason;
+      has_expired_request = true;
       context_.metrics.expiry_count.add();
     }
+    canceled_orders.add_request(held);
   });
+  return has_expired_request;
 }
 
-bool ReductionScheduler::has_position_limit(const Order& order) const {
-  const PositionLimit* const limit =
-      context_.reference_data.get_risk_settings().find_position_limit(orders_.get_account_id(),
-                                                                      order.instrument_id);
-  return limit != nullptr &&
-         (is_buy(order.side) ? limit->max_long : limit->max_short) != PositionLimit::kUnlimited;
-}
-
-// PositionCheck counts a release at once, so none may precede a held request under the same limit.
 bool ReductionScheduler::has_conflict(const Order& order) const {
-  const BookSide side = get_book_side(order);
-  return conflicts_.has_conflict(order.id, side, order.price) ||
-         (has_position_limit(order) && conflicts_.has_order_request(side));
+  return conflicts_.has_conflict(order.id, get_book_side(order), order.price);
 }
 
 BookSide ReductionScheduler::get_book_side(const Order& order) const {

@@ -53,8 +53,9 @@ class ReductionScheduler {
   /// Follows the decision of a held request that names `order_id`.
   void retry_reductions(OrderId order_id);
   /// Sets the `expiry_reason` of each Enter and Replace that a live order's reduction waits for.
+  /// Unless `is_outage`, it spares those that no held request cancels. If it returns true,
   /// ConflictIndex is invalid until it is rebuilt.
-  void expire_blocking_requests(RejectReason reason);
+  bool expire_blocking_requests(RejectReason reason, bool is_outage);
 
   /// `request` has its turn. Returns false if it has to wait for the fence replies.
   [[nodiscard]] bool decide_mass_cancel(const ClientRequest& request);
@@ -64,7 +65,6 @@ class ReductionScheduler {
   [[nodiscard]] BookSide get_book_side(const Order& order) const;
 
  private:
-  [[nodiscard]] bool has_position_limit(const Order& order) const;
   [[nodiscard]] bool has_conflict(const Order& order) const;
   /// Returns the engines at which a held Enter or Replace may add an order to those selected.
   [[nodiscard]] EngineSet find_held_order_engines(const ClientRequest& mass_cancel) const;

@@ -39,7 +39,7 @@ bool RequestScheduler::hold_request(const ClientRequest& request) {
   index_held_request(holds_.push_request({request, context_.now.monotonic, position}));
   orders_.get_client().sink->pending_counts.add_held_request();
   context_.metrics.hold_count.add();
-  return holds_.is_full();
+  return is_full();
 }
 
 bool RequestScheduler::try_skip_hold(const ClientRequest& request, RequestPosition position) {
@@ -81,6 +81,9 @@ void RequestScheduler::retry_requests(const Decide& decide) {
         hold_reason != HoldReason::kNone) {
       if (find_expired_blocking_time(hold_reason) > HoldQueue::kOverdueTime) {
         expire_blocking_requests();
+        continue;
+      }
+      if (try_expire_canceled_requests()) {
         continue;
       }
       const auto reject_reason = check_expiry(hold_reason);
@@ -176,17 +179,40 @@ std::optional<MonotonicTime> RequestScheduler::find_expired_blocking_time(HoldRe
 // A reduction that is still blocked waits for a Mass Cancel's turn, and so for every request
 // before that.
 void RequestScheduler::expire_blocking_requests() {
-  reductions_.expire_blocking_requests(select_expiry_reason());
+  reductions_.expire_blocking_requests(select_expiry_reason(), /*is_outage=*/true);
   holds_.clear_blocked_reductions();
   reindex_held_requests();
-  holds_.mark_blocked_reductions_overdue();
+  holds_.set_blocking_time(HoldQueue::kOverdueTime);
+}
+
+bool RequestScheduler::try_expire_canceled_requests() {
+  const MonotonicTime now = context_.now.monotonic;
+  const auto blocking_time = holds_.find_blocking_time();
+  if (!blocking_time ||
+      now < std::max(*blocking_time, cancel_scan_time_) + kBlockedReductionTimeout) {
+    return false;
+  }
+  cancel_scan_time_ = now;
+  if (!reductions_.expire_blocking_requests(select_expiry_reason(), /*is_outage=*/false)) {
+    return false;
+  }
+  holds_.clear_blocked_reductions();
+  reindex_held_requests();
+  holds_.set_blocking_time(*blocking_time);
+  return true;
+}
+
+bool RequestScheduler::is_full() const {
+  const PendingCounts& counts = orders_.get_client().sink->pending_counts;
+  return holds_.is_full() || RequestWindow::is_hold_share_exceeded(
+                                 counts, holds_.get_requests().size(), context_.now.monotonic);
 }
 
 RejectReason RequestScheduler::select_expiry_reason() const {
   if (context_.stream.get_gap_start_time()) {
     return RejectReason::kStreamGap;
   }
-  return holds_.is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
+  return is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
 }
 
 std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
@@ -202,8 +228,7 @@ std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
   } else if (reason == HoldReason::kStreamGap) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
   }
-  if (context_.now.monotonic < deadline && !holds_.is_full() &&
-      !find_expired_blocking_time(reason)) {
+  if (context_.now.monotonic < deadline && !is_full() && !find_expired_blocking_time(reason)) {
     return std::nullopt;
   }
   return reason == HoldReason::kKillCheck ? RejectReason::kAccountKilled : select_expiry_reason();

@@ -11,14 +11,11 @@ namespace kestrel::gateway {
 /// The inverse of ConflictIndex: tells which held Enters and Replaces some reductions wait for.
 class WaitingReductions {
  public:
-  /// Adds the Cancel or Modify of a live order. `is_limited` if its side has a position limit.
-  void add_order(OrderId order_id, BookSide side, Price price, bool is_limited) {
+  /// Adds the Cancel or Modify of a live order.
+  void add_order(OrderId order_id, BookSide side, Price price) {
     order_ids_.insert(order_id);
     Price& best_price = best_prices_.try_emplace(side, price).first->second;
     best_price = side.is_buy ? std::max(best_price, price) : std::min(best_price, price);
-    if (is_limited) {
-      limited_sides_.insert(side);
-    }
   }
   /// A Mass Cancel waits for the orders that it would select, and for those that cross them.
   void add_mass_cancel(const ClientRequest& request) {
@@ -37,8 +34,7 @@ class WaitingReductions {
     }
     const BookSide side = held.book_side.side;
     const auto opposite = best_prices_.find({side.symbol, !side.is_buy});
-    return limited_sides_.contains(side) || mass_cancel_symbols_.contains(side.symbol) ||
-           mass_cancel_symbols_.contains(Symbol{}) ||
+    return mass_cancel_symbols_.contains(side.symbol) || mass_cancel_symbols_.contains(Symbol{}) ||
            (opposite != best_prices_.end() &&
             (side.is_buy ? held.get_limit_price() >= opposite->second
                          : held.get_limit_price() <= opposite->second));
@@ -47,8 +43,42 @@ class WaitingReductions {
  private:
   std::set<OrderId> order_ids_;
   std::map<BookSide, Price> best_prices_;
-  std::set<BookSide> limited_sides_;
   std::set<Symbol> mass_cancel_symbols_;  // Symbol{} stands for every instrument.
+};
+
+/// Tells which held Enters and Replaces the later held requests cancel in full. It takes the
+/// requests from the newest to the oldest.
+class CanceledOrders {
+ public:
+  void add_request(const HeldRequest& held) {
+    const ClientRequest& request = held.request;
+    if (request.type == RequestType::kCancel && request.quantity == 0 &&
+        request.invalid_reason == RejectReason{}) {
+      order_ids_.insert(request.order_id);
+    } else if (request.type == RequestType::kMassCancel && held.has_started) {
+      const Symbol symbol = request.has_symbol ? request.symbol : Symbol{};
+      // A filter for one of the sell sides does not select the others.
+      if (request.side == Side{}) {
+        sides_.insert({symbol, false});
+      }
+      if (request.side == Side{} || is_buy(request.side)) {
+        sides_.insert({symbol, true});
+      }
+    } else if (request.type == RequestType::kReplace && held.may_send_order() && !contains(held)) {
+      order_ids_.erase(request.original_order_id);  // Its chain may continue.
+    }
+  }
+
+  [[nodiscard]] bool contains(const HeldRequest& held) const {
+    const BookSide side = held.book_side.side;
+    return order_ids_.contains(held.request.order_id) ||
+           (held.book_side.state == HeldBookSide::State::kKnown &&
+            (sides_.contains(side) || sides_.contains({Symbol{}, side.is_buy})));
+  }
+
+ private:
+  std::set<OrderId> order_ids_;
+  std::set<BookSide> sides_;  // Of the Mass Cancels. Symbol{} stands for every instrument.
 };
 
 }  // namespace kestrel::gateway

@@ -61,6 +61,50 @@ TEST_F(FairnessTest, KnownBugCancelPassesTheUnreadOrdersOfAPlainClient) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, testing::Contains("canceled 1 1 U")), "canceled");
 }
 
+/// Each order of the session's first account needs the release of its previous one, and it sends
+/// far more of them than a round trip of 15 ms permits.
+class HoldBacklogTest : public GatewayTest {
+ protected:
+  static constexpr std::uint32_t kRoundCount = 40;
+
+  /// Returns the reports. A round sends nothing while the session is paused.
+  Packets run_rounds(bool has_bystander) {
+    TestClient client = connect_client(make_login("BROKER"));
+    client.receive_packets(300ms);
+    Packets packets;
+    std::uint32_t order_id = 0;
+    for (std::uint32_t round = 1; round <= kRoundCount; ++round) {
+      get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+      for (int count = 0; count < 100 && !client.get_socket().is_paused; ++count) {
+        ++order_id;
+        client.send_requests(make_buy(order_id, 10), make_cancel(order_id));
+      }
+      if (has_bystander && !client.get_socket().is_paused) {
+        ouch::EnterOrder order = make_buy(round, 7, 100, kEngine1Symbol);
+        order.account_index = 1;
+        client.send_requests(order);
+      }
+      get_cluster().run_for(14ms);
+      get_cluster().set_delay_filter({});
+      std::ranges::copy(client.receive_packets(1ms), std::back_inserter(packets));
+    }
+    return packets;
+  }
+};
+
+TEST_F(HoldBacklogTest, AnotherAccountOfTheSessionIsServed) {
+  const Packets packets = run_rounds(/*has_bystander=*/true);
+  EXPECT_THAT(packets,
+              testing::Contains(testing::ContainsRegex("^accepted [0-9]+ 7")).Times(kRoundCount));
+  EXPECT_THAT(packets, testing::Contains(testing::EndsWith("overloaded")));
+}
+
+TEST_F(HoldBacklogTest, AccountThatIsAloneIsPausedInsteadOfRefused) {
+  EXPECT_THAT(run_rounds(/*has_bystander=*/false),
+              testing::Each(testing::Not(StartsWith("rejected"))));
+  EXPECT_GT(get_metric("gateway_session_pauses_total"), 0);
+}
+
 TEST_F(FairnessTest, BacklogRefusesOnlyTheSessionThatCausedIt) {
   TestClient flooder = start_session("LARGE");
   TestClient bystander = start_session();

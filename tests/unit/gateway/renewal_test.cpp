@@ -113,17 +113,41 @@ TEST_P(BreakTest, ThatAFenceReplyCountsIsNotCountedAgain) {
   expect_exact_limit(client);
 }
 
-class FirstCounterTest : public RenewalTest {};
+/// The action commits while engine 1 is unreachable.
+class FirstCounterTest : public RenewalTest {
+ protected:
+  TestClient start_outage() {
+    TestClient client = start_trading();
+    get_cluster().set_drop_filter(select_engine_1);
+    apply_action(client);
+    return client;
+  }
+};
+
+TEST_P(FirstCounterTest, OrderThatNeedsNoNewCounterNeedsNoOtherEngine) {
+  TestClient client = start_outage();
+  EXPECT_THAT(client.execute_requests(make_sell(2, 1, 110), make_cancel(2)),
+              ElementsAre("accepted 2 1", "canceled 2 1 U"));
+}
+
+TEST_P(FirstCounterTest, OrderThatNeedsTheCounterWaitsForTheEngine) {
+  TestClient client = start_outage();
+  const bool is_net = GetParam() == DeskAction::kSetNetMode;
+  EXPECT_THAT(client.execute_requests(is_net ? make_sell(2, 12, 110) : make_buy(2, 6)), IsEmpty());
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(300ms),
+              ElementsAre(is_net ? "accepted 2 12" : "rejected 2 position_limit"));
+}
+
+class FirstLimitTest : public FirstCounterTest {};
 
 /// Expected to fail: renewal-needs-every-engine in journal/bugs.
-TEST_P(FirstCounterTest, KnownBugNeedsNoOtherEngine) {
-  TestClient client = start_trading();
-  get_cluster().set_drop_filter(select_engine_1);
-  apply_action(client);
-  const Packets packets = client.execute_requests(make_buy(2, 1));
+TEST_P(FirstLimitTest, KnownBugLimitedOrderNeedsNoOtherEngine) {
+  const Packets packets = start_outage().execute_requests(make_buy(2, 1));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 2 1")), "Actual: {}");
 }
 
+INSTANTIATE_TEST_SUITE_P(, FirstLimitTest, testing::Values(DeskAction::kSetPositionLimit));
 INSTANTIATE_TEST_SUITE_P(, BreakTest, testing::Values(DeskAction::kBreakTrade));
 INSTANTIATE_TEST_SUITE_P(, FirstCounterTest,
                          testing::Values(DeskAction::kSetNetMode, DeskAction::kSetPositionLimit));

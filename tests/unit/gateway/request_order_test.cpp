@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -121,9 +119,11 @@ TEST_F(PositionLimitOrderTest, LaterCancelDoesNotAdmitAnEarlierOrder) {
   TestClient client = start_limited_session();
   EXPECT_THAT(client.execute_requests(make_buy(4, 5, 100, kEngine1Symbol), make_buy(5, 2),
                                       make_cancel(1), make_cancel(2)),
-              ElementsAre("canceled 2 1 U"));
+              ElementsAre("canceled 1 4 U", "canceled 2 1 U"));
   EXPECT_THAT(release_engine(client), ElementsAre("accepted 3 1", "rejected 4 position_limit",
-                                                  "rejected 5 position_limit", "canceled 1 4 U"));
+                                                  "rejected 5 position_limit"));
+  EXPECT_THAT(client.execute_requests(make_buy(6, 5), make_buy(7, 1)),
+              ElementsAre("accepted 6 5", "rejected 7 position_limit"));
 }
 
 TEST_F(PositionLimitOrderTest, LaterMassCancelDoesNotAdmitAnEarlierOrder) {
@@ -165,14 +165,38 @@ TEST_F(RequestOrderTest, LeaderChangeDuringALoginRefusesNoOrder) {
               UnorderedElementsAre(StartsWith("next"), "accepted 2 1", "replaced 1>3 2"));
 }
 
-/// Expected to fail: cancel-behind-replace in journal/bugs.
-TEST_F(RequestOrderTest, KnownBugCancelDoesNotWaitForAHeldReplace) {
-  TestClient client = start_session();
-  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
-  delay_engine(1);
-  const Packets packets = client.execute_requests(make_cancel(2), make_replace(1, 3, 10),
-                                                  make_cancel(3), make_cancel(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, Contains(StartsWith("canceled"))), "Actual: {}");
+/// The Replace 1>3 waits for a release from engine 1, which is slow but not stalled.
+class HeldReplaceTest : public RequestOrderTest {
+ protected:
+  TestClient hold_replace() {
+    TestClient client = start_session();
+    client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+    delay_engine(1);
+    client.send_requests(make_cancel(2), make_replace(1, 3, 10));
+    return client;
+  }
+};
+
+TEST_F(HeldReplaceTest, CancelsOfBothOrdersDoNotWaitForIt) {
+  TestClient client = hold_replace();
+  client.send_requests(make_replace(3, 4, 9), make_cancel(4), make_cancel(3), make_cancel(1));
+  EXPECT_THAT(client.receive_packets(60ms),
+              ElementsAre("rejected 3 unavailable", "canceled 1 5 U"));
+}
+
+TEST_F(HeldReplaceTest, MassCancelDoesNotWaitForIt) {
+  TestClient client = hold_replace();
+  client.send_requests(make_mass_cancel(4));
+  EXPECT_THAT(client.receive_packets(60ms),
+              testing::IsSupersetOf({"rejected 3 unavailable", "canceled 1 5 U"}));
+}
+
+TEST_F(HeldReplaceTest, ReplaceWhoseChainStaysOpenIsNotRefused) {
+  TestClient client = hold_replace();
+  client.send_requests(make_replace(3, 4, 9), make_cancel(3), make_cancel(1));
+  EXPECT_THAT(client.receive_packets(120ms), IsEmpty());
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("canceled 2 5 U", "replaced 1>3 10", "replaced 3>4 9"));
 }
 
 TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAGap) {
@@ -214,7 +238,7 @@ TEST_F(BlockedReductionTest, ExpiresOnlyTheOrdersThatCrossOrReplaceItsOrder) {
                                    "rejected 5 stream_gap", "accepted 6 1", "accepted 7 1"));
 }
 
-TEST_F(BlockedReductionTest, ExpiresOnlyTheOrdersUnderItsPositionLimit) {
+TEST_F(BlockedReductionTest, ExpiresNoOrderThatOnlySharesItsPositionLimit) {
   config.gateway.gap_timeout = 1s;
   change_reference_data(EventType::kPositionLimitSet,
                         PositionLimit{.account_id = kAccountId, .max_long = 5});
@@ -222,7 +246,7 @@ TEST_F(BlockedReductionTest, ExpiresOnlyTheOrdersUnderItsPositionLimit) {
   client.send_requests(make_buy(3, 1, 90), make_sell(4, 1, 102), make_cancel(1));
   EXPECT_THAT(client.receive_packets(60ms), ElementsAre("canceled 1 1 U"));
   EXPECT_THAT(end_gap(client),
-              UnorderedElementsAre("accepted 2 1", "rejected 3 stream_gap", "accepted 4 1"));
+              UnorderedElementsAre("accepted 2 1", "accepted 3 1", "accepted 4 1"));
 }
 
 TEST_F(BlockedReductionTest, MassCancelExpiresOnlyTheOrdersOfItsInstrument) {

@@ -6,7 +6,8 @@
 namespace kestrel::gateway {
 namespace {
 
-constexpr unsigned kSeedCount = 60;
+constexpr unsigned kSeedCount = 120;
+constexpr unsigned kFirstPositionLimitSeed = 60;
 constexpr int kBurstCount = 8;
 constexpr int kBurstLength = 25;
 
@@ -180,6 +181,12 @@ TEST_P(SerialEquivalenceTest, PipelinedRequestsHaveTheirOneAtATimeOutcomes) {
   genesis.accounts[0].limits = {
       .max_open_orders = GetParam() % 4 == 0 ? 3U : 0U,
       .self_trade_prevention = static_cast<SelfTradePrevention>(GetParam() % 3)};
+  if (GetParam() >= kFirstPositionLimitSeed) {
+    const StreamEvent event =
+        make_event(EventType::kPositionLimitSet, kNoAccount,
+                   PositionLimit{.account_id = kAccountId, .max_long = 14, .max_short = 18});
+    genesis.reference_events.push_back({.type = to_underlying(event.type), .body = event.body});
+  }
   Trial serial{config, genesis};
   Trial pipelined{config, genesis};
   std::size_t outcome_count = 0;
