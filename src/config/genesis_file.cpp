@@ -16,8 +16,8 @@ namespace {
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
 // ancestor generations. Version 6 appends the day's start time, and version 7 a count and the
-// reference events. Version 8 appends the rule version, and the last trades and the owners, each
-// after a count. A genesis is written in the oldest version from 4 that holds it, so that its
+// reference events. Version 8 appends the rule version, a flag, and the last trades and the owners,
+// each after a count. A genesis is written in the oldest version from 4 that holds it, so that its
 // fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
@@ -68,7 +68,7 @@ struct AccountRecord {
   FirmId firm_id = kDefaultFirm;
   Flag is_closed = false;
   Flag is_killed_by_firm = false;
-  std::array<std::uint8_t, 4> padding{};
+  OrderId highest_order_id{};
 };
 
 struct LoginRecord {
@@ -143,7 +143,7 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, to_bytes(AccountRecord{account.balance, account.filled, account.limits,
                                             account.id, id_count, account.is_killed,
                                             account.net_filled, account.firm_id, account.is_closed,
-                                            account.is_killed_by_firm}));
+                                            account.is_killed_by_firm, account.highest_order_id}));
     append_raw(body, std::as_bytes(std::span{account.restricted_instruments}));
   }
   for (const Login& login : genesis.logins) {
@@ -170,6 +170,7 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
   }
   if (version > kUnversionedRulesFormatVersion) {
     append_raw(body, to_bytes(genesis.rule_version));
+    append_raw(body, to_bytes(genesis.is_day_of_earlier_rules));
     append_raw(body, to_bytes(get_count(genesis.last_trades)));
     append_raw(body, std::as_bytes(std::span{genesis.last_trades}));
     append_raw(body, to_bytes(get_count(genesis.owners)));
@@ -219,8 +220,9 @@ class BodyDecoder {
            (!has_day_start_time_ || consume_element(genesis.day_start_time)) &&
            (!has_events_ || consume_list(genesis.reference_events)) &&
            (!has_rule_version_ ||
-            (consume_element(genesis.rule_version) && consume_list(genesis.last_trades) &&
-             consume_list(genesis.owners))) &&
+            (consume_element(genesis.rule_version) &&
+             consume_element(genesis.is_day_of_earlier_rules) &&
+             consume_list(genesis.last_trades) && consume_list(genesis.owners))) &&
            bytes_.empty();
   }
 
@@ -249,6 +251,7 @@ class BodyDecoder {
     account = {
         record.id, record.balance,    record.filled,  record.limits,    record.is_killed != 0,
         {},        record.net_filled, record.firm_id, record.is_closed, record.is_killed_by_firm};
+    account.highest_order_id = record.highest_order_id;
     return consume_elements(record.restricted_instrument_count, account.restricted_instruments);
   }
 

@@ -60,6 +60,7 @@ enum class SectionTag : std::uint32_t {
   kEarlierPrices = 162,       // Of the sequencer.
   kEarlierRuns = 165,         // Of the sequencer.
   kLastMatches = 163,         // Of the sequencer.
+  kExecutedOrderIds = 166,    // Of the sequencer.
   kPendingBands = 123,        // Of the sequencer.
   kScanBudgets = 171,         // Of an engine.
 };
@@ -101,6 +102,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kStream:
     case SectionTag::kLoginRecords:
     case SectionTag::kEarlierRuns:
+    case SectionTag::kExecutedOrderIds:
     case SectionTag::kActionTimes:
     case SectionTag::kDayClock:
     case SectionTag::kAwaitedBounds:

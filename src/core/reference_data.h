@@ -136,6 +136,7 @@ struct GenesisAccount {
   FirmId firm_id = kDefaultFirm;
   bool is_closed = false;
   bool is_killed_by_firm = false;  // Requires RuleVersion::kRelease041.
+  OrderId highest_order_id{};      // That has executed today; see Genesis::has_order_ids.
 };
 
 /// An instrument's newest trade.
@@ -174,6 +175,11 @@ struct GenesisOwner {
 
 /// The state before the first stream event of a generation. Every node starts from an equal copy.
 struct Genesis {
+  /// Returns whether `accounts` has the day's order ids. If not, only the trade journal has them.
+  [[nodiscard]] bool has_order_ids() const {
+    return rule_version >= RuleVersion::kRelease041 && !is_day_of_earlier_rules;
+  }
+
   std::uint8_t generation = 0;
   std::vector<Instrument> instruments;  // Indexed by InstrumentId.
   std::vector<GenesisAccount> accounts;
@@ -202,6 +208,8 @@ struct Genesis {
   std::vector<LastTrade>
       last_trades;                   // Indexed by InstrumentId. Requires RuleVersion::kRelease041.
   std::vector<GenesisOwner> owners;  // Ascending by account. Requires RuleVersion::kRelease041.
+  /// The day began before RuleVersion::kRelease041. Requires that version.
+  Flag is_day_of_earlier_rules = false;
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };

@@ -82,7 +82,7 @@ class EngineAccountTable {
  public:
   explicit EngineAccountTable(std::span<const GenesisAccount> genesis_accounts) {
     for (const GenesisAccount& account : genesis_accounts) {
-      add_account(account.id);
+      accounts_[add_account(account.id)].highest_order_id = account.highest_order_id;
     }
   }
 

@@ -78,8 +78,9 @@ class AccountPort {
   /// Makes every id through `order_id` a resend for the rest of the day.
   virtual void mark_order_id_used(Account& account, OrderId order_id) = 0;
   virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;
-  /// Restates the day's executions that precede the session.
-  virtual void replay_day(Account& account, Client& client) = 0;
+  /// Finds the order ids that the day has used. Unless the session `has_restated_query`, also
+  /// restates the day's executions that precede it.
+  virtual void replay_day(Account& account, Client& client, bool has_restated_query) = 0;
   virtual void continue_replay(Account& account) = 0;
 
   [[nodiscard]] virtual bool has_stream_gap() const = 0;

@@ -42,8 +42,13 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       stream_{node, *this},
       sequencer_{node, make_sequencer_node()},
       engines_{make_engine_links(node, now_, labels_)},
-      context_{node.config.gateway, stream_.get_reference_data(), gaps_, now_, engines_,
-               {node.metrics},      gateway::MarketDay{stream_}},
+      context_{node.config.gateway,
+               stream_.get_reference_data(),
+               gaps_,
+               now_,
+               engines_,
+               {node.metrics},
+               gateway::MarketDay{stream_, node.genesis}},
       accounts_{context_, node.genesis.accounts},
       ownership_{node, context_, accounts_, sequencer_, stream_},
       reconciler_{context_, accounts_, stream_, ownership_},
@@ -197,11 +202,13 @@ void Gateway::submit_query(Account& account, gateway::Client& client,
   accounts_.mark_changed(account);
 }
 
-void Gateway::replay_day(Account& account, gateway::Client& client) {
-  if (context_.day.is_inherited()) {
+void Gateway::replay_day(Account& account, gateway::Client& client, bool has_restated_query) {
+  if (context_.day.lacks_inherited_order_ids()) {
     account.await_executed_order_id();
+  } else if (has_restated_query) {
+    return;
   }
-  queries_.replay_day(account, client);
+  queries_.replay_day(account, client, has_restated_query);
   if (account.get_state() == AccountState::kMoved) {
     order_id_lookups_.start_lookup(account);
   }

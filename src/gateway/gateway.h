@@ -80,7 +80,7 @@ class Gateway final : public Node,
   }
   void submit_query(Account& account, gateway::Client& client,
                     const ouch::AccountQuery& query) override;
-  void replay_day(Account& account, gateway::Client& client) override;
+  void replay_day(Account& account, gateway::Client& client, bool has_restated_query) override;
   void continue_replay(Account& account) override { accounts_.mark_changed(account); }
   bool has_stream_gap() const override { return gaps_.get_gap_start_time().has_value(); }
   bool is_active(const Account& account) const override {

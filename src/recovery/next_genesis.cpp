@@ -152,6 +152,7 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
                                options.is_restore ? RuleVersion::kRelease041 : kOldestRuleVersion)};
   const bool has_041_rules = genesis.rule_version >= RuleVersion::kRelease041;
   if (has_041_rules) {
+    genesis.is_day_of_earlier_rules = state.get_ledgers().get_order_ids().is_empty();
     genesis.last_trades = list_last_trades(state);
     append_last_matches(state, genesis.reference_events);
   }
@@ -183,7 +184,8 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
                                 state.get_ledgers().get_net_filled(index),
                                 ledger.firm_id,
                                 ledger.is_closed,
-                                has_041_rules && ledger.is_killed_by_firm});
+                                has_041_rules && ledger.is_killed_by_firm,
+                                state.get_ledgers().get_order_ids().get_highest_id(index)});
   }
   return genesis;
 }

@@ -38,7 +38,9 @@ struct SectionCarryover {
     case kSequencedPrices:
     case kEarlierPrices:
       return {{tag, kCopied, kCopied, kUnaffected}};
-    case kLastMatches:  // Without the predecessors, which the journal has.
+    case kLastMatches:   // Without the predecessors, which the journal has.
+    case kLoginRecords:  // The last login of each account.
+    case kExecutedOrderIds:
     case kRequestLog:
     case kKillAuditRows:  // To the audit record.
     case kStream:         // To the trade journal.
@@ -52,7 +54,6 @@ struct SectionCarryover {
     case kClientTokens:
     case kSessionEpochs:
     case kSuspendedOwners:
-    case kLoginRecords:
     case kEarlierRuns:
     case kEngineSets:
     // A request without an outcome is repeated by its sender.
@@ -72,6 +73,8 @@ struct SectionCarryover {
       return {{kExchangeState, kCopied, kCopied, kCopied}};
     case kAuctionBook:  // Only a call's duration. An instrument in a call cannot move.
       return {{kExchangeState, kCopied, kUnaffected, kUnaffected}};
+    case kEngineAccounts:  // Only the highest order id that has executed.
+      return {{kExecutedOrderIds, kCopied, kUnaffected, kUnaffected}};
     case kLastPrices:
       return {{kSequencedPrices, kCopied, kCopied, kUnaffected}};
     // The market is closed at a handover, and its open is a control for every account.
@@ -79,7 +82,6 @@ struct SectionCarryover {
     case kInstrumentControls:
     case kCredentialSequences:
     case kEngineCounters:
-    case kEngineAccounts:
     case kBreakCounts:
     case kOrders:
     case kBookJobs:

@@ -14,7 +14,13 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
       last_sequence_{get_generation_base(genesis.generation)},
       ledgers_{genesis.generation, genesis.first_counted_generation.has_value()},
       reference_data_{genesis} {
+  if (genesis.has_order_ids()) {
+    get_order_ids().start_day();
+  }
   for (const GenesisAccount& account : genesis.accounts) {
+    if (account.highest_order_id != OrderId{}) {
+      get_order_ids().add_execution(ledgers_.get_count(), account.highest_order_id);
+    }
     ledgers_.add_ledger(make_ledger(account, genesis.generation));
   }
   for (std::size_t index = 0; index < genesis.last_trades.size(); ++index) {
@@ -39,6 +45,7 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
       apply_reference_event(event);
       if (is_day_start(event) && rule_version_ >= RuleVersion::kRelease041) {
         earlier_prices_.merge_prices(std::exchange(last_prices_, {}));
+        get_order_ids().start_day();
       } else if (const auto listing = event.get_body<InstrumentListing>();
                  event.type == EventType::kInstrumentChanged &&
                  listing.reference_price != Price{}) {

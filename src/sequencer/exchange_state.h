@@ -61,6 +61,7 @@ class ExchangeState {
     return ledgers_.find_ledger(account_id);
   }
   [[nodiscard]] const LedgerStore& get_ledgers() const { return ledgers_; }
+  [[nodiscard]] ExecutedOrderIds& get_order_ids() { return ledgers_.get_order_ids(); }
   /// Those of the current day; before RuleVersion::kRelease041, of any day. They have a checkpoint
   /// section of their own, as the earlier days' prices do.
   [[nodiscard]] LastPrices& get_last_prices() { return last_prices_; }

@@ -74,7 +74,7 @@ std::size_t LedgerStore::get_state_size() const {
   for (const ExecutionCounts& counts : execution_counts_) {
     size += counts.get_state_size();
   }
-  return size;
+  return size + order_ids_.get_state_size();
 }
 
 void LedgerStore::save_state(CheckpointWriter& checkpoint) const {

@@ -5,6 +5,7 @@
 
 #include "core/account_index_map.h"
 #include "core/snapshot_vector.h"
+#include "sequencer/executed_order_ids.h"
 #include "sequencer/execution_counts.h"
 #include "stream/account_ledger.h"
 
@@ -25,6 +26,7 @@ class LedgerStore {
   [[gnu::always_inline]] void prefetch_account(AccountId account_id) const {
     if (const AccountIndex index = indexes_.find_index(account_id); index != kNoAccountIndex) {
       prefetch_object(heads_[index]);
+      order_ids_.prefetch_account(index);
     }
   }
 
@@ -42,6 +44,7 @@ class LedgerStore {
     head.position += report.side == Side::kBuy ? value : Money{-value.units};
     head.set_link(event.sequence, event.owner);
     count_execution(index, report.match_number);
+    order_ids_.add_execution(index, report.order_id);
   }
 
   /// Returns kNoAccountIndex for an unknown account.
@@ -67,6 +70,9 @@ class LedgerStore {
   [[nodiscard]] FirmId get_firm_id(AccountIndex index) const { return firm_ids_[index]; }
   [[nodiscard]] Money get_balance(AccountIndex index) const { return ledgers_[index].balance; }
   [[nodiscard]] AccountIndex get_count() const { return heads_.size(); }
+  /// They have a checkpoint section of their own.
+  [[nodiscard]] ExecutedOrderIds& get_order_ids() { return order_ids_; }
+  [[nodiscard]] const ExecutedOrderIds& get_order_ids() const { return order_ids_; }
   /// Returns this generation's counts, ascending by account.
   [[nodiscard]] std::vector<ExecutionTotal> list_execution_totals() const;
   [[nodiscard]] std::size_t get_state_size() const;
@@ -118,6 +124,7 @@ class LedgerStore {
   std::vector<FirmId> firm_ids_;           // Those of `ledgers_`, which take longer to search.
   /// By engine. A new generation has no engine state to align a cursor with.
   std::vector<ExecutionCounts> execution_counts_;
+  ExecutedOrderIds order_ids_;
 };
 
 }  // namespace kestrel

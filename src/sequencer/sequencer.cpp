@@ -118,6 +118,8 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   save_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.save_state(checkpoint);
   save_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
+  save_optional_section(checkpoint, SectionTag::kExecutedOrderIds,
+                        state_.get_ledgers().get_order_ids());
   save_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
   save_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
   save_optional_section(checkpoint, SectionTag::kLastMatches,
@@ -131,6 +133,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.load_state(checkpoint);
   load_optional_section(checkpoint, SectionTag::kDayClock, day_clock_);
+  load_optional_section(checkpoint, SectionTag::kExecutedOrderIds, state_.get_order_ids());
   load_optional_section(checkpoint, SectionTag::kSequencedPrices, state_.get_last_prices());
   load_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
   load_optional_section(checkpoint, SectionTag::kLastMatches,

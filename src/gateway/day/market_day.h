@@ -32,7 +32,8 @@ struct PhaseRules {
 /// seen. An engine can be ahead of it or behind it, and a client behind it.
 class MarketDay {
  public:
-  explicit MarketDay(const StreamSubscriber& stream) : stream_{stream} {}
+  MarketDay(const StreamSubscriber& stream, const Genesis& genesis)
+      : stream_{stream}, has_genesis_order_ids_{genesis.has_order_ids()} {}
 
   /// The stream has applied the kMarketChanged event with `sequence`.
   void on_market_changed(Sequence sequence, MonotonicTime now) {
@@ -78,10 +79,11 @@ class MarketDay {
     }
     return now.wall - (now.monotonic - start_time);
   }
-  /// Returns whether an earlier generation started the day.
-  [[nodiscard]] bool is_inherited() const {
+  /// Returns whether an earlier generation started the day, and only the trade journal has the
+  /// order ids that it executed. Otherwise the engines' fence replies count them.
+  [[nodiscard]] bool lacks_inherited_order_ids() const {
     const std::optional<Sequence> start_sequence = get_day().start_sequence;
-    return stream_.get_cursor_generation() > 0 && start_sequence &&
+    return !has_genesis_order_ids_ && stream_.get_cursor_generation() > 0 && start_sequence &&
            get_generation(*start_sequence) < get_generation(stream_.get_applied_sequence());
   }
   /// Returns the earlier day that contains `sequence`, or 0 unless both of its bounds are known.
@@ -103,6 +105,7 @@ class MarketDay {
   const TradingDay& get_day() const { return stream_.get_trading_day(); }
 
   const StreamSubscriber& stream_;
+  bool has_genesis_order_ids_;
   std::map<std::uint32_t, Sequence> start_sequences_;   // By day number.
   std::map<std::uint32_t, MonotonicTime> start_times_;  // Likewise; upper bounds.
   std::pair<DayAge, MonotonicTime> unmeasured_age_;  // The last without `min_age`, and its arrival.

@@ -130,8 +130,10 @@ void AccountQueries::submit_query(const Account& account, Client& client,
   answer_queries(account);
 }
 
-void AccountQueries::replay_day(const Account& account, Client& client) {
-  queues_[&account] = {.client = &client, .day_replay = DayReplay::kWaitingForFence};
+void AccountQueries::replay_day(const Account& account, Client& client, bool has_restated_query) {
+  queues_[&account] = {.client = &client,
+                       .day_replay = DayReplay::kWaitingForFence,
+                       .has_restated_query = has_restated_query};
   answer_queries(account);
 }
 
@@ -289,7 +291,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
   const std::uint32_t day_number = context_.day.get_number();
   if (queue.day_replay == DayReplay::kWaitingForFence && is_fenced_by_day(account, day_number)) {
     queue.day_replay = DayReplay::kFenced;
-    queue.is_fence_report_due = context_.day.is_inherited();
+    queue.is_fence_report_due = context_.day.lacks_inherited_order_ids();
     if (!queue.is_fence_report_due) {
       report_fence(account, queue);
     }

@@ -22,7 +22,8 @@ class AccountQueries {
   /// and kReplayed.
   void submit_query(const Account& account, Client& client, const ouch::AccountQuery& request);
   /// Leads to kFenced, the day's executions and kReplayed. It precedes the account's queries.
-  void replay_day(const Account& account, Client& client);
+  /// `has_restated_query` tells whether the session has sent one, for any account.
+  void replay_day(const Account& account, Client& client, bool has_restated_query);
   /// Call it after each change of the account's state. Returns whether a query or the replay of the
   /// day is still waiting.
   bool answer_queries(const Account& account);
@@ -64,7 +65,7 @@ class AccountQueries {
     DayReplay day_replay = DayReplay::kNone;
     bool has_restated_query = false;
     bool is_day_incomplete = false;
-    bool is_fence_report_due = false;  // In an inherited day, kFenced follows the executions.
+    bool is_fence_report_due = false;  // kFenced follows the executions, which supply its id.
     OrderId highest_executed_id{};
 
     /// Returns whether the client has yet to receive the replay of the day.

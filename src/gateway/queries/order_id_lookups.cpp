@@ -48,7 +48,7 @@ void OrderIdLookups::on_engine_reply(const OrderIdReply& reply) {
   if (--lookup.unanswered_count > 0) {
     return;
   }
-  if (lookup.has_stale_reply || !context_.day.is_inherited()) {
+  if (lookup.has_stale_reply || !context_.day.lacks_inherited_order_ids()) {
     return finish_lookup(lookup, /*is_lower_bound=*/false);
   }
   // Without positions, the replay has only the executions of earlier generations.

@@ -11,8 +11,8 @@ namespace kestrel::gateway {
 /// plain session needs it to tell a new order, which it rejects, from the resend of a live one.
 ///
 /// An engine's reply counts only if that engine has the account's current epoch, because until then
-/// it can still accept an earlier session's orders. No engine knows the ids that an earlier
-/// generation used today, so that generation's executions are then read from the journal.
+/// it can still accept an earlier session's orders. If MarketDay::lacks_inherited_order_ids, the
+/// earlier generations' executions are then read from the journal.
 class OrderIdLookups {
  public:
   OrderIdLookups(const AccountContext& context, ChannelClient& sequencer, StreamSubscriber& stream,

@@ -599,8 +599,8 @@ void Session::open_accounts(const AccountIndexSet& excluded_indexes) {
       slot.max_unbound_id = entry.mapped();
       context_.accounts.mark_order_id_used(*slot.account, entry.mapped());
     }
-    if (mode_ == RecoveryMode::kPlain) {
-      context_.accounts.replay_day(*slot.account, *this);
+    if (mode_ != RecoveryMode::kUndecided) {
+      context_.accounts.replay_day(*slot.account, *this, mode_ == RecoveryMode::kCursor);
     }
   }
 }
@@ -632,12 +632,11 @@ void Session::select_mode(RecoveryMode mode) {
   }
   mode_ = mode;
   for (Slot& slot : slots_) {
-    if (mode == RecoveryMode::kPlain) {
-      context_.accounts.replay_day(*slot.account, *this);
-    } else {
+    if (mode == RecoveryMode::kCursor) {
       abort_if_deferred(slot);
       discard_recovery(slot);
     }
+    context_.accounts.replay_day(*slot.account, *this, mode == RecoveryMode::kCursor);
   }
 }
 

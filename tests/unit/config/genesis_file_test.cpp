@@ -26,7 +26,9 @@ class GenesisFileTest : public ScratchFilesTest {
                     {InstrumentId{0}},
                     Money{-4},
                     FirmId{1},
-                    true},
+                    true,
+                    false,
+                    OrderId{23}},
                    {AccountId{8}, Money{1}}},
       .logins = {{{.username = *pad_text<Username>("B1"), .password_hash = {5}},
                   {AccountId{8}, AccountId{7}},
@@ -59,10 +61,10 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_EQ(loaded.logins.at(0).firm_id, FirmId{1});
   EXPECT_EQ(loaded.expired_transfer_filter, (std::vector<std::uint64_t>{14, 15}));
   EXPECT_EQ(loaded.completed_requests.at(0).sequence, Sequence{13});
-  EXPECT_THAT(
-      loaded.accounts.at(0),
-      testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, genesis_.accounts[0].limits, true,
-                         testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1}, true, false));
+  EXPECT_THAT(loaded.accounts.at(0),
+              testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, genesis_.accounts[0].limits,
+                                 true, testing::ElementsAre(InstrumentId{0}), Money{-4}, FirmId{1},
+                                 true, false, OrderId{23}));
   EXPECT_EQ(loaded.logins.at(0).credential, genesis_.logins[0].credential);
   EXPECT_EQ(loaded.logins.at(0).account_ids, genesis_.logins[0].account_ids);
   EXPECT_EQ(compute_fingerprint(loaded), compute_fingerprint(genesis_));
@@ -114,9 +116,10 @@ TEST_F(GenesisFileTest, UpgradeOfVersion3KeepsTheIdAndFixesTheEngineCount) {
   Deployment deployment{.cluster = {.engine_count = 5}};
   deployment.genesis_path = write_file("old.bin", make_version_3_file());
   const Genesis stored = load_genesis(deployment).value();
-  EXPECT_THAT(stored.accounts.at(0),
-              testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, AccountLimits{Money{2}}, false,
-                                 testing::IsEmpty(), Money{}, kDefaultFirm, false, false));
+  EXPECT_THAT(
+      stored.accounts.at(0),
+      testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, AccountLimits{Money{2}}, false,
+                         testing::IsEmpty(), Money{}, kDefaultFirm, false, false, OrderId{}));
   EXPECT_THAT(stored.logins.at(0).account_ids, testing::ElementsAre(AccountId{7}));
   EXPECT_EQ(stored.completed_requests.at(0).sequence, Sequence{13});
   EXPECT_EQ(stored.market.day_number, 6U);

@@ -153,8 +153,18 @@ class InheritedDayTest : public GatewayTest {
     genesis.generation = 1;
     genesis.previous_last_sequences = {Sequence{18}};
     genesis.day_start_sequence = Sequence{1};
+    genesis.is_day_of_earlier_rules = true;
   }
 };
+
+TEST_F(InheritedDayTest, CursorLoginGetsTheOrderIdOfTheGenesisWithoutAReplay) {
+  genesis.is_day_of_earlier_rules = false;
+  genesis.accounts[0].highest_order_id = OrderId{7};
+  EXPECT_THAT(start_session().execute_requests(ouch::AccountQuery{.is_restated = true},
+                                               make_buy(7, 1), make_buy(8, 1)),
+              ElementsAre("next 8", "accepted 8 1"));
+  EXPECT_EQ(get_metric("gateway_history_unavailable_total"), 0);
+}
 
 TEST_F(InheritedDayTest, RejectWaitsForTheExecutionsOfEarlierGenerations) {
   config.gateway.login_timeout = 50ms;
