@@ -725,7 +725,8 @@ std::optional<Money> Account::get_reserved() const {
   if (has_final_ledger()) {
     return Money{};
   }
-  if (get_epoch() == Epoch{} || get_ledger().epoch == Epoch{} ||
+  // Without a grant, only adopt_final_ledger sets the ledger.
+  if ((get_epoch() == Epoch{} && !ownership_.is_killed()) || get_ledger().epoch == Epoch{} ||
       ownership_.get_unfenced_engines().any() || ownership_.is_moved()) {
     return std::nullopt;
   }

@@ -180,14 +180,14 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
                                      : account.get_state() == AccountState::kActive) &&
            !awaits_positions(account, request);
   }
+  const bool has_timed_out = context_.now.monotonic - arrival_time >= kKilledLedgerTimeout;
   if (account.has_final_ledger()) {
     return !request.is_balance_query || account.get_killed_load_time() >= arrival_time ||
-           context_.now.monotonic - arrival_time >= kKilledLedgerTimeout;
+           has_timed_out;
   }
-  // A session that had recovered before the kill does not depend on every engine, unless its
-  // ledger lacks a break.
-  return account.get_reserved() && !account.has_break_since_kill() && !request.is_restated &&
-         queue.day_replay == DayReplay::kNone;
+  // A session that has recovered does not depend on every engine.
+  return account.get_reserved() && (!account.has_break_since_kill() || has_timed_out) &&
+         !request.is_restated && queue.day_replay == DayReplay::kNone;
 }
 
 void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
