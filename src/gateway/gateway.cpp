@@ -24,6 +24,7 @@ constexpr Duration kComparisonSliceInterval = 1ms;
 // Held requests are checked for timeouts at this interval, in slices of this many accounts.
 constexpr Duration kHoldTimerInterval = 50us;
 constexpr std::size_t kHoldTimerAccountCount = 16;
+constexpr Duration kIsolationCheckInterval = 500ms;  // Each check visits every account.
 
 std::vector<EngineLink> make_engine_links(const NodeContext& node, const ClockReading& now,
                                           gateway::LabelTable& labels) {
@@ -299,12 +300,17 @@ void Gateway::load_positions(Account& account) {
 void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
   auto delivery = context_.get_engine(engine_id).on_datagram(datagram, now_.monotonic);
   if (delivery.is_reset) [[unlikely]] {
-    // Reports of any account may have been lost, and only a new session restates the orders.
-    spdlog::warn("engine {} reset its channel: closing every session", to_underlying(engine_id));
+    spdlog::warn("engine {} reset its channel", to_underlying(engine_id));
     channel_reset_count_.add();
     accounts_.flush_responses();
-    sessions_.abort_sessions();
-    withdrawals_.release_accounts();
+    accounts_.visit_all([&](Account& account) {
+      if (account.get_client().sink != nullptr && account.on_engine_reset(engine_id)) {
+        ownership_.reacquire_account(account);  // A killed account's next probe fences it.
+      }
+    });
+    sessions_.end_aborted_sessions();  // Their orders may not match the engine's next response.
+    withdrawals_.on_engine_reset(engine_id);
+    order_id_lookups_.on_engine_reset();
   }
   accounts_.on_engine_messages(engine_id, delivery);
 }
@@ -494,7 +500,7 @@ void Gateway::run_periodic_tasks() {
   periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
   health_.run_timers(now_.monotonic);
   server_.sample_accept_queue();
-  sessions_.set_isolated(health_.is_isolated());
+  check_isolation();
   ownership_.run_timers();
   accounts_.drain_order_id_replies(
       [this](const OrderIdReply& reply) { order_id_lookups_.on_engine_reply(reply); });
@@ -502,6 +508,32 @@ void Gateway::run_periodic_tasks() {
   labels_.expire_labels(now_.monotonic);
   withdrawals_.decide_requests();
   publish_status();
+}
+
+// A session stays while it has all the groups that it needs, which an engine set can change.
+void Gateway::check_isolation() {
+  const bool is_isolated = health_.is_isolated();
+  sessions_.set_isolated(is_isolated);
+  if (!is_isolated) {
+    return isolation_check_time_.reset();
+  }
+  if (now_.monotonic < isolation_check_time_) {
+    return;
+  }
+  if (!std::exchange(isolation_check_time_, now_.monotonic + kIsolationCheckInterval)) {
+    spdlog::warn("this gateway is isolated");
+  }
+  const auto missing_engines = health_.find_missing_engines();
+  if (!missing_engines) {
+    return sessions_.abort_sessions();
+  }
+  accounts_.visit_current([&](const Account& account) {
+    if (account.get_client().sink != nullptr &&
+        (account.get_scope_engines() & *missing_engines).any()) {
+      account.get_client().send_report({.type = gateway::ReportType::kAborted});
+    }
+  });
+  sessions_.end_aborted_sessions();
 }
 
 // A slice is proportional to the time since the previous one, so a sleeping gateway keeps up.

@@ -127,6 +127,7 @@ class Gateway final : public Node,
   void renew_stamps();
   void flush_engines();
   void run_periodic_tasks();
+  void check_isolation();
   void scan_accounts();
   void publish_status();
 
@@ -151,6 +152,7 @@ class Gateway final : public Node,
   gateway::SessionTable& sessions_ = server_.get_sessions();
   MonotonicTime hold_timer_deadline_;
   MonotonicTime periodic_task_time_;
+  std::optional<MonotonicTime> isolation_check_time_;  // Of the next; set while isolated.
   MonotonicTime usage_slice_time_;
   MonotonicTime comparison_slice_time_;
   bool has_started_ = false;  // It has joined the stream and opened every channel once.

@@ -146,6 +146,17 @@ const char* HealthMonitor::find_unavailable_state() const {
   return sequencer_.is_answering() ? nullptr : "sequencer-unavailable";
 }
 
+std::optional<EngineSet> HealthMonitor::find_missing_engines() const {
+  if (silence_ >= silence_timeout_ || !sequencer_.is_answering()) {
+    return std::nullopt;
+  }
+  EngineSet engines;
+  for (std::size_t index = 0; index < engines_.size(); ++index) {
+    engines[index] = !engines_[index].get_channel().is_answering();
+  }
+  return engines;
+}
+
 bool HealthMonitor::is_sequencer_down() const {
   return outage_duration_ >= kOutageConfirmationDelay;
 }

@@ -47,6 +47,9 @@ class HealthMonitor {
   [[nodiscard]] const char* find_unavailable_state() const;
   /// Returns whether no group reaches this gateway, or another gateway has a group that it lacks.
   [[nodiscard]] bool is_isolated() const;
+  /// Returns the engines that do not answer, or std::nullopt if every session needs what is
+  /// missing.
+  [[nodiscard]] std::optional<EngineSet> find_missing_engines() const;
 
  private:
   struct ServiceLink {

@@ -472,6 +472,10 @@ void Account::on_broken_execution(EngineId engine_id, const BrokenExecution& exe
   if (instrument == nullptr) {
     return get_client().send_report({.type = ReportType::kAborted});  // As in on_open_order.
   }
+  if (ownership_.is_break_count_unverified(engine_id)) {
+    // The client's cursor would count it in place of a lost one.
+    return get_client().send_report({.type = ReportType::kAborted});
+  }
   ownership_.count_break(engine_id);
   if (execution.epoch > get_epoch()) {
     ownership_.get_kill_fence().on_break();
@@ -487,8 +491,10 @@ void Account::on_broken_execution(EngineId engine_id, const BrokenExecution& exe
                             .reference = to_underlying(execution.match_number)});
 }
 
-// Under kRelease040, no gateway gets a killed account's breaks. A new session restates them.
-void Account::check_break_count(EngineId engine_id, const FenceReply& reply) const {
+// A channel reset can lose a break, and under kRelease040 no gateway gets a killed account's. A new
+// session restates them.
+void Account::check_break_count(EngineId engine_id, const FenceReply& reply) {
+  ownership_.set_break_count_unverified(engine_id, false);
   if (get_client().sink != nullptr &&
       reply.break_count != get_first_fence_replies()[to_underlying(engine_id)].break_count) {
     get_client().send_report({.type = ReportType::kAborted});
@@ -540,6 +546,21 @@ void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply,
   adopt_final_ledger();
 }
 
+bool Account::on_engine_reset(EngineId engine_id) {
+  const bool is_in_scope = get_scope_engines()[to_underlying(engine_id)];
+  if (orders_.has_pending_requests(engine_id) || orders_.has_orders(engine_id) ||
+      (is_in_scope && (!ownership_.is_restated(engine_id) || orders_.has_pending_barriers()))) {
+    get_client().send_report({.type = ReportType::kAborted});
+    return false;
+  }
+  if (!is_in_scope || ownership_.is_moved()) {
+    return false;  // The new owner gets a moved account's breaks.
+  }
+  ownership_.set_break_count_unverified(engine_id, true);
+  ownership_.get_kill_fence().discard_replies();
+  return true;
+}
+
 void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
                                    WallTime commit_time) {
   start_day(reply.day_number);
@@ -558,7 +579,7 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
 // An engine that has yet to answer an earlier fence of this object may still send orders and
 // executions that precede these counters. A new session restates them once.
 void Account::add_omitted_replies(const GrantScope& scope, Epoch epoch, const auto& apply_reply) {
-  const bool is_first_scope = ownership_.count_scope();
+  const bool is_first_scope = ownership_.count_scope(scope);
   for (std::size_t index = 0; index < get_context().engines.size(); ++index) {
     const auto engine_id = static_cast<EngineId>(index);
     if (!scope.is_omitted(engine_id)) {

@@ -148,6 +148,12 @@ class OrderTracker {
       }
     });
   }
+  /// Includes the previous day's. Visits every order.
+  [[nodiscard]] bool has_orders(EngineId engine_id) {
+    bool has_order = false;
+    orders_.visit_entries([&](const Order& order) { has_order |= order.engine_id == engine_id; });
+    return has_order;
+  }
   // See OrderTable.
   void prefetch_index(OrderId order_id) const { orders_.prefetch_index(order_id); }
   void prefetch_order(OrderId order_id) const { orders_.prefetch_order(order_id); }

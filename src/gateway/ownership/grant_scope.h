@@ -9,9 +9,12 @@ namespace kestrel::gateway {
 
 /// An account's engine set when the sequencer made one reply. By default it has every engine.
 struct GrantScope {
+  [[nodiscard]] EngineSet get_fenced_engines() const {
+    return EngineSet{header.engines | header.leaving_engines};
+  }
   /// Returns whether the sequencer answers for the engine, so that it gets no fence.
   [[nodiscard]] bool is_omitted(EngineId engine_id) const {
-    return ((header.engines | header.leaving_engines) & make_engine_mask(engine_id)) == 0;
+    return !get_fenced_engines()[to_underlying(engine_id)];
   }
 
   /// Returns what an omitted engine would reply to a fence, once it has started the sequencer's

@@ -34,10 +34,15 @@ class KillFence {
     return true;
   }
 
-  /// A break has followed the kill, so the next send_requests repeats the fences.
-  void on_break() {
+  /// Makes the next send_requests repeat the fences.
+  void discard_replies() {
     clear_replies();
-    is_repeat_due_ = has_break_ = true;
+    is_repeat_due_ = true;
+  }
+  /// A break has followed the kill.
+  void on_break() {
+    discard_replies();
+    has_break_ = true;
   }
   [[nodiscard]] bool has_break() const { return has_break_; }
 

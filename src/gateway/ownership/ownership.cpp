@@ -184,6 +184,10 @@ void Ownership::on_acquire_reply(const AcquireReply& reply, const GrantScope& sc
 
 void Ownership::apply_reply(Account& account, Claim& claim, const AcquireReply& reply,
                             const GrantScope& scope) {
+  if (std::exchange(claim.is_repeated, false) && !has_taken_account(reply)) {
+    // The lost request may have been granted, so the refusal proves no move.
+    return account.get_client().send_report({.type = ReportType::kAborted});
+  }
   claim.tag = 0;
   claim.expected_epoch = reply.epoch;
   if (reply.status == RequestStatus::kOk) {
@@ -285,13 +289,15 @@ bool Ownership::may_have_missed_withdrawal(const Account& account) const {
 
 void Ownership::on_sequencer_reset() {
   channel_reset_time_ = context_.now.monotonic;
-  // A grant is in doubt, and a repeated request could take the account from a later owner.
+  // A grant is in doubt, and a repeated login could take the account from a later owner. A renewal
+  // is conditional.
   for (const auto& [account_id, candidate] : candidates_) {
     candidate.account.get_client().send_report({.type = ReportType::kAborted});
   }
   accounts_.visit_current([this](Account& account) {
-    if (claims_.at(account.get_id()).tag != 0) {
-      account.get_client().send_report({.type = ReportType::kAborted});
+    if (Claim& claim = claims_.at(account.get_id()); claim.tag != 0) {
+      claim.is_repeated = true;
+      send_acquire_request(account);
     } else if (account.has_withdrawals()) {
       reacquire_account(account);
     }

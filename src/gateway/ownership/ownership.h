@@ -83,6 +83,7 @@ class Ownership {
     bool cancel_on_disconnect = false;
     bool has_disconnected = false;  // Before the first grant.
     bool was_detached = false;      // See on_client_detached.
+    bool is_repeated = false;       // The request in flight; see on_sequencer_reset.
     bool is_loading_killed_ledger = false;
     MonotonicTime killed_load_time;  // When the newest such load started.
   };

@@ -36,7 +36,17 @@ class OwnershipState {
   void start_epoch(const FenceRequest& request, const GrantScope& scope);
   /// The sequencer has answered for the omitted engines of a scope. Returns whether it is the
   /// first.
-  [[nodiscard]] bool count_scope() { return !std::exchange(takeover_->has_had_scope, true); }
+  [[nodiscard]] bool count_scope(const GrantScope& scope) {
+    takeover_->scope_engines = scope.get_fenced_engines();
+    return !std::exchange(takeover_->has_had_scope, true);
+  }
+  /// From a reset of the engine's channel until its next fence reply, the session may lack a break.
+  void set_break_count_unverified(EngineId engine_id, bool is_unverified) {
+    takeover_->unverified_engines[to_underlying(engine_id)] = is_unverified;
+  }
+  [[nodiscard]] bool is_break_count_unverified(EngineId engine_id) const {
+    return takeover_->unverified_engines[to_underlying(engine_id)];
+  }
   /// Records the sequencer's answer for an omitted engine as its first reply.
   void add_omitted_reply(EngineId engine_id, const FenceReply& reply) {
     takeover_->unrestated_engines.reset(to_underlying(engine_id));
@@ -105,6 +115,8 @@ class OwnershipState {
     return is_killed() && arrival_time <= takeover_->kill_confirmation_time;
   }
 
+  /// Returns the engines that the newest scope does not omit; none before the first scope.
+  [[nodiscard]] EngineSet get_scope_engines() const { return takeover_->scope_engines; }
   /// Returns the engines that have not replied to the fence of the current epoch.
   [[nodiscard]] EngineSet get_unfenced_engines() const { return takeover_->unfenced_engines; }
   /// Returns the engines that have not replied to any fence, so that their orders are unknown.
@@ -152,6 +164,8 @@ class OwnershipState {
     Epoch first_epoch{};
     std::optional<Epoch> prior_epoch;
     Sequence deactivation_sequence{};
+    EngineSet scope_engines;
+    EngineSet unverified_engines;
     EngineSet unfenced_engines;
     EngineSet unrestated_engines = context.get_all_engines();
     std::vector<FenceReply> first_replies = std::vector<FenceReply>(context.engines.size());

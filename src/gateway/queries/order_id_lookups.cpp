@@ -85,7 +85,15 @@ void OrderIdLookups::finish_lookup(Lookup& lookup, bool is_lower_bound) {
   }
 }
 
-// The reset of an engine's channel closes every session, and so cancels every lookup.
+// A new tag keeps the other engines' replies to the earlier requests from counting.
+void OrderIdLookups::on_engine_reset() {
+  tags_.clear();
+  for (const auto& [tag, lookup] : std::exchange(lookups_, {})) {
+    stream_.cancel_execution_load(tag, lookup.account->get_id());
+    start_lookup(*lookup.account);
+  }
+}
+
 void OrderIdLookups::on_sequencer_reset() {
   for (auto& [tag, lookup] : lookups_) {
     if (lookup.min_epoch == Epoch{}) {

@@ -30,6 +30,7 @@ class OrderIdLookups {
   /// Ignores the pages of AccountQueries' replays.
   void on_execution_page(std::uint64_t tag, EventSpan reports, ReplayStatus status);
   void on_sequencer_reset();
+  void on_engine_reset();
 
   void run_timers();
   [[nodiscard]] bool has_timers() const { return !lookups_.empty(); }

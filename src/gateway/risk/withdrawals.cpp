@@ -38,7 +38,9 @@ void Withdrawals::decide_requests() {
       waiting_requests_.push_back(waiting);
     }
   }
-  release_accounts_due_by(context_.now.monotonic);
+  release_accounts([this](const SessionlessAccount& entry) {
+    return entry.release_time <= context_.now.monotonic;
+  });
 }
 
 void Withdrawals::on_reply(const AdminReply& reply) {
@@ -57,10 +59,15 @@ void Withdrawals::on_reply(const AdminReply& reply) {
 void Withdrawals::on_sequencer_reset() {
   waiting_requests_.clear();
   unanswered_decisions_.clear();
-  release_accounts();
+  release_accounts([](const SessionlessAccount&) { return true; });
 }
 
-void Withdrawals::release_accounts() { release_accounts_due_by(MonotonicTime::max()); }
+void Withdrawals::on_engine_reset(EngineId engine_id) {
+  release_accounts([&](const SessionlessAccount& entry) {
+    return entry.account->get_scope_engines().test(to_underlying(engine_id)) ||
+           entry.account->get_orders().has_pending_barriers();
+  });
+}
 
 void Withdrawals::acquire_if_unowned(const WithdrawalRequest& request) {
   const Account* const current = accounts_.find_current(request.account_id);
@@ -135,9 +142,9 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
                                                       : RequestStatus::kInsufficientBalance;
 }
 
-void Withdrawals::release_accounts_due_by(MonotonicTime time) {
+void Withdrawals::release_accounts(const auto& predicate) {
   std::erase_if(sessionless_accounts_, [&](const auto& entry) {
-    const bool is_due = entry.second.release_time <= time;
+    const bool is_due = predicate(entry.second);
     if (is_due) {
       ownership_.release_account(*entry.second.account);
     }

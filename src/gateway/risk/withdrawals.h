@@ -25,8 +25,8 @@ class Withdrawals {
 
   /// The sequencer has refused every request of the closed channel.
   void on_sequencer_reset();
-  /// Releases every account that has no session.
-  void release_accounts();
+  /// Releases each account that has no session and has fenced that engine.
+  void on_engine_reset(EngineId engine_id);
 
  private:
   struct WaitingRequest {
@@ -45,7 +45,8 @@ class Withdrawals {
   bool decide_request(WaitingRequest& waiting);
   [[nodiscard]] std::optional<RequestStatus> try_reserve(Account* account,
                                                          WaitingRequest& waiting) const;
-  void release_accounts_due_by(MonotonicTime time);
+  /// `predicate` selects among the SessionlessAccounts.
+  void release_accounts(const auto& predicate);
 
   const AccountContext& context_;
   const AccountTable& accounts_;

@@ -217,18 +217,23 @@ void SessionTable::set_draining(bool is_draining) {
   context_.request_timer(now_.monotonic);
 }
 
-void SessionTable::set_isolated(bool is_isolated) {
-  if (!std::exchange(is_isolated_, is_isolated) && is_isolated) {
-    spdlog::warn("this gateway is isolated: closing {} sessions", sessions_.size());
-    abort_sessions();
-  }
-}
-
 void SessionTable::abort_sessions() {
   for (auto& [name, session] : sessions_) {
     session.request_close(SessionState::kAborted);
   }
-  flush_sessions();
+  end_aborted_sessions();
+}
+
+void SessionTable::end_aborted_sessions() {
+  const std::size_t session_count = sessions_.size();
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    if (Session& session = (entry++)->second; session.state == SessionState::kAborted) {
+      flush_session(session);
+    }
+  }
+  if (sessions_.size() < session_count) {
+    spdlog::warn("closed {} of {} sessions", session_count - sessions_.size(), session_count);
+  }
 }
 
 // A rejoin gets only a login's newest change, which may follow its disabling.

@@ -33,9 +33,11 @@ class SessionTable {
   /// that their clients move to other gateways.
   void set_draining(bool is_draining);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
-  /// As a drain, but all sessions end at once, because none of them can trade.
-  void set_isolated(bool is_isolated);
+  /// While isolated, a login closes its connection.
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   void abort_sessions();
+  /// Ends them at once, whatever other sessions wait for a flush.
+  void end_aborted_sessions();
 
   /// Ends the sessions of a disabled login, and reports the market's close and open.
   void on_credential_changed(const StreamEvent& event);
