@@ -21,7 +21,7 @@ constexpr Duration kMaxTimerPeriod = 20ms;
 constexpr Duration kPeerSilenceTimeout = 700ms;
 constexpr int kMinSilentHeartbeatCount = 4;
 
-// After this time, one peer group's check is enough.
+// After this time, the check of one peer group, or of a backup, is enough.
 constexpr Duration kVerificationTimeout = 2s;
 
 bool is_newer(const Confirmation& next, const Confirmation& previous) {
@@ -312,15 +312,17 @@ void GroupInput::check_client(Peer& peer, Duration elapsed, ClockReading now) {
 }
 
 /// Every engine holds a recent position of the sequencer's history, so a dead one does not block
-/// the others. It is still checked before any message passes between it and the sequencer.
+/// the others. It is still checked before any message passes between it and the sequencer. A
+/// backup may have missed the last entries, so the peer groups get the time to object first.
 void GroupInput::verify_history(ClockReading now) {
   if (!is_verified_) {
     const std::vector<NodeId> groups = host_.list_peer_groups();
     const auto checked_count = std::ranges::count_if(groups, [&](NodeId group) {
       return host_.channels.get_channel(group).state.is_peer_checked;
     });
-    is_verified_ = checked_count == std::ssize(groups) ||
-                   (checked_count > 0 && unverified_duration_ >= kVerificationTimeout);
+    is_verified_ =
+        checked_count == std::ssize(groups) || ((checked_count > 0 || is_checked_by_backup_) &&
+                                                unverified_duration_ >= kVerificationTimeout);
   }
   is_verification_logged_ =
       is_verified_ && propose_command(CommandType::kVerified, {}, to_bytes(view_), now);

@@ -22,6 +22,8 @@ class GroupInput {
 
   void on_data(const Segment& segment, ClockReading now);
   void on_probe(const Segment& segment, ClockReading now);
+  /// This log has the last entry that a running backup applied in a verified view.
+  void on_checked_by_backup() { is_checked_by_backup_ = true; }
   /// Call for each channel whose state has changed.
   void flush_channel(const Channel& channel, MonotonicTime now);
   /// Proposes messages that had to wait, and runs the timers.
@@ -114,6 +116,7 @@ class GroupInput {
   const ChannelConfig& config_;
   std::uint64_t view_;  // Plus one, so that it exceeds a client's 0.
   bool is_verified_;
+  bool is_checked_by_backup_ = false;
   bool is_verification_logged_ = false;
   Duration unverified_duration_{};
   std::uint64_t applied_index_ = 0;  // As of the last tick.

@@ -20,10 +20,13 @@ void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
              datagram.payload.size() == sizeof(CrashHint)) {
     const auto hint = load_value<CrashHint>(datagram.payload);
     replica_.on_peer_crashed(hint.node_id, hint.nonce);
+  } else if (datagram.kind == kVerifiedPositionKind) {
+    on_verified_position(datagram);
   }
 }
 
 void ServiceHost::on_flush(ClockReading now) {
+  update_verification(now.monotonic);
   update_roles();
   GroupInput* const input = find_input();
   if (output_) {
@@ -99,10 +102,33 @@ void ServiceHost::on_channel_datagram(const Datagram& datagram, ClockReading now
   }
 }
 
+// An older copy of the log, or a foreign one, lacks the position.
+void ServiceHost::on_verified_position(const Datagram& datagram) {
+  Bytes payload = datagram.payload;
+  const auto message = consume_value<VerifiedPosition>(payload);
+  GroupInput* const input = find_input();
+  if (message && input != nullptr && message->view == input->get_view() &&
+      kestrel::get_replica(datagram.source, 0) == kestrel::get_replica(host_.node.node_id, 0) &&
+      has_history_position(message->position)) {
+    input->on_checked_by_backup();
+  }
+}
+
+// A replica serves only in a view whose leader is running, so a replay verifies nothing.
+void ServiceHost::update_verification(MonotonicTime now) {
+  if (!replica_.is_serving()) {
+    return;
+  }
+  if (get_verified_view() == replica_.get_view() + 1) [[likely]] {
+    host_.is_verified = true;
+    verified_position_.record_position(host_, now);
+  } else if (!replica_.is_leader()) {
+    verified_position_.send_position(host_, now);
+  }
+}
+
 void ServiceHost::update_roles() {
   const std::uint64_t view = replica_.get_view() + 1;
-  // A replica serves only in a view whose leader is running, so a replay cannot satisfy this.
-  host_.is_verified = host_.is_verified || (get_verified_view() == view && replica_.is_serving());
   if (input_ && input_->get_view() != view) {
     input_.reset();
   }

@@ -7,6 +7,7 @@
 #include "channel/group_output.h"
 #include "channel/service_machine.h"
 #include "channel/time_reply_sender.h"
+#include "channel/verified_position.h"
 #include "core/node.h"
 
 namespace kestrel {
@@ -45,6 +46,8 @@ class ServiceHost final : public Node, private ServiceMachine {
   bool has_history_position(HistoryPosition position) const override;
 
   void on_channel_datagram(const Datagram& datagram, ClockReading now);
+  void on_verified_position(const Datagram& datagram);
+  void update_verification(MonotonicTime now);
   void update_roles();
   /// Returns null unless this replica leads.
   [[nodiscard]] GroupInput* find_input();
@@ -55,6 +58,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   std::optional<GroupInput> input_;  // Lasts for its view, because it knows what is proposed.
   std::optional<GroupOutput> output_;
   TimeReplySender time_replies_{host_.node.transport};
+  VerifiedPositionSender verified_position_;
   EntryTime entry_time_;  // Of the newest applied command.
   WallTime commit_time_;
   std::function<ClockReading()> read_clock_;

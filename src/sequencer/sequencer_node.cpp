@@ -24,7 +24,7 @@ SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
 
 void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
   if (datagram.kind == MessageKind::kReplication || datagram.kind == MessageKind::kChannel ||
-      datagram.kind == MessageKind::kCrashHint) {
+      datagram.kind == MessageKind::kCrashHint || datagram.kind == kVerifiedPositionKind) {
     host_.on_datagram(datagram, now);
   } else if (datagram.kind == MessageKind::kOutcomeRequest && get_replica().is_serving()) {
     sequencer_.answer_outcome_request(datagram, transport_);

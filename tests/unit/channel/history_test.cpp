@@ -41,6 +41,24 @@ class HistoryTest : public testing::TestWithParam<NodeId> {
     network_.start_group(GetParam());
   }
 
+  /// Restarts all replicas but `survivor`, which gets no datagram until one of them leads.
+  void restart_other_replicas(NodeId survivor) {
+    network_.filter = [=](NodeId source, const RecordedDatagram& datagram) {
+      return std::vector<Duration>(source == survivor || datagram.destination == survivor ? 0 : 1);
+    };
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      if (const NodeId node_id = get_replica(GetParam(), index); node_id != survivor) {
+        network_.replicas.at(node_id)->host->on_stop();
+        network_.replicas.erase(node_id);
+        network_.disks[node_id].crash_process();
+        network_.replicas[node_id] = std::make_unique<TestReplica>(
+            node_id, network_.config, network_.random() | 1, network_.disks[node_id]);
+      }
+    }
+    network_.run_for(2s);
+    network_.filter = {};
+  }
+
   int count_failed_replicas(NodeId group) {
     int count = 0;
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
@@ -111,6 +129,40 @@ TEST_P(HistoryTest, NewLeaderServesWithoutTheOtherGroup) {
   network_.stop_group(get_other_group());
   network_.replicas.erase(network_.find_leader(GetParam()));
   EXPECT_TRUE(send_request(network_.add_client(kGateway, GetParam())));
+}
+
+TEST_P(HistoryTest, RestartedLeaderServesWithoutTheOtherGroupIfABackupKeptRunning) {
+  network_.stop_group(get_other_group());
+  const NodeId survivor = network_.find_responder(GetParam());
+  restart_other_replicas(survivor);
+  EXPECT_TRUE(send_request(network_.add_client(kGateway, GetParam())));
+  EXPECT_NE(network_.find_leader(GetParam()), survivor);
+}
+
+TEST_P(HistoryTest, BackupVerifiesNoOlderCopy) {
+  const auto get_position = [&] {
+    return network_.get_leader(GetParam()).host->get_replica().get_history_position();
+  };
+  const auto send_position = [&](HistoryPosition position) {
+    const std::uint64_t view = network_.get_leader(GetParam()).host->get_replica().get_view() + 1;
+    network_.replicas.at(network_.find_responder(GetParam()))
+        ->harness.transport.send(network_.find_leader(GetParam()), kVerifiedPositionKind,
+                                 to_bytes(VerifiedPosition{view, position}), {});
+  };
+  const HistoryPosition kept_position = get_position();
+  HistoryPosition lost_position;
+  restore_older_copy([&] {
+    lost_position = network_.clients.at(kGateway)->channel->get_state().seen_position;
+    network_.stop_group(get_other_group());
+    network_.clients.clear();
+    network_.run_for(10ms);  // Discards the datagrams in transit.
+    network_.add_client(kGateway, GetParam());
+  });
+  network_.run_for(3s);
+  send_position(lost_position);
+  EXPECT_FALSE(send_request(*network_.clients.at(kGateway)));
+  send_position(kept_position);
+  EXPECT_TRUE(send_request(*network_.clients.at(kGateway)));
 }
 
 TEST_P(HistoryTest, ConfirmationPastTheQueuesEndStopsTheGroup) {
