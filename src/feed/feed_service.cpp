@@ -6,6 +6,7 @@
 
 #include "feed/archive_repair.h"
 #include "feed/book_json.h"
+#include "feed/book_replay.h"
 #include "io/http_client.h"
 #include "wire/feed_routes.h"
 
@@ -104,14 +105,23 @@ HttpResponse FeedService::describe_status(FeedStore& store, FeedRole role) const
        {"interface_address", sender_.get_interface_address()},
        {"request_address", format_socket_address(server_->get_request_address())},
        {"snapshot_address", format_socket_address(server_->get_snapshot_address())},
-       {"is_responder", role.is_responder}});
+       {"is_responder", role.is_responder},
+       {"is_replaying", store.lacks_trades() && store.find_first_complete_number() == 1}});
 }
 
 void FeedService::run_maintenance(const std::stop_token& stop_token) {
+  BookReplay replay{runtime_.get_context().genesis.id};
+  MonotonicTime repair_time;
   while (!stop_token.stop_requested()) {
-    limit_archive_size();
-    const bool is_complete = repair_archive(stop_token);
-    wait_for_stop(stop_token, is_complete ? kMaintenanceInterval : kFailedRepairInterval);
+    if (read_clocks().monotonic >= repair_time) {
+      limit_archive_size();
+      const bool is_complete = repair_archive(stop_token);
+      repair_time =
+          read_clocks().monotonic + (is_complete ? kMaintenanceInterval : kFailedRepairInterval);
+    }
+    const ByteBuffer chunk =
+        server_->access_store([&](FeedStore& store, FeedRole) { return replay.read_chunk(store); });
+    wait_for_stop(stop_token, replay.apply_chunk(chunk) ? kChunkInterval : kMaintenanceInterval);
   }
 }
 

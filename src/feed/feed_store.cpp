@@ -104,6 +104,7 @@ void FeedStore::on_marker(const FeedMarker& marker) {
   }
   book_.clear();
   next_ = marker.position;
+  lacks_trades_ = next_.message_number > 1;
   seal_chunk();
   archive_.start_session(next_.day_number);
 }

@@ -26,6 +26,13 @@ class FeedStore {
   /// False before the first session, and within an image.
   [[nodiscard]] bool has_book() const { return !is_in_image_ && next_.day_number != 0; }
   [[nodiscard]] const MarketBook& get_book() const { return book_; }
+  /// Returns whether the book has started from an image, and so lacks the earlier trades.
+  [[nodiscard]] bool lacks_trades() const { return lacks_trades_; }
+  /// `book` reflects every message of the session. It receives the previous one.
+  void swap_book(MarketBook& book) {
+    std::swap(book_, book);
+    lacks_trades_ = false;
+  }
   [[nodiscard]] FeedPosition get_next_position() const { return next_; }
   [[nodiscard]] FeedPosition get_synced_position() const { return synced_; }
   [[nodiscard]] FeedSession get_session(std::uint64_t day_number) const {
@@ -74,6 +81,7 @@ class FeedStore {
   MarketBook book_{false};
   FeedPosition next_;
   bool is_in_image_ = true;
+  bool lacks_trades_ = false;
   bool is_loaded_ = false;
   Chunk open_chunk_;                // Ends at `next_`.
   std::list<Chunk> cached_chunks_;  // The most recently used first.

@@ -71,8 +71,10 @@ class FeedQuery {
     const std::optional<FeedEnd> end = is_serving ? fetch_end(engine_id) : std::nullopt;
     const MonotonicTime deadline = read_clocks().monotonic + kProgressTimeout;
     while (end && read_clocks().monotonic < deadline) {
+      // A replica lacks the trades before its restart until it has replayed the session.
+      const bool accepts_replay = read_clocks().monotonic >= deadline - kProgressTimeout / 2;
       for (const auto& [node, status] : replicas) {
-        if (status.is_object() &&
+        if (status.is_object() && (accepts_replay || !status.value("is_replaying", false)) &&
             FeedEnd{status.at("session"), status.at("next_message_number")} >= *end) {
           return fetch_json(deployment, *node, target_, kQueryTimeout);
         }
@@ -160,6 +162,7 @@ Json describe_feed(const Deployment& deployment, EngineId engine_id) {
   Json feed{{"engine", to_underlying(engine_id)}};
   feed.update(replicas[0].status);
   feed.erase("is_responder");
+  feed.erase("is_replaying");
   for (const char* key : {"next_message_number", "destinations", "interface_address"}) {
     feed[key] = newest[key];
   }
