@@ -15,6 +15,6 @@ ack's time plus the session's open orders, so it does not depend on one client h
 The first 2,000 such seeds found no new bug of the product. They reproduced two that version 4 fixes: an abandoned takeover of an earlier run, and [a kill behind a halted auction](kill_behind_halt_executes_canceled_orders.md),
 so those seeds have no long auctions. One found a false violation: a displaced session's resend of a Replace added its order again, without the engine's record.
 
-Test: `LimitScenario`, `SimulationTest.OldRulesAndTheirUpgradePass`, `DisplacedSessionMayResendAReplaceThatHasLeftTheTable`, and the mutants of limits, which the check `history` must now catch alone.
+Test: `LimitScenario`, `test_orders_obey_limits_that_change_under_load`, `SimulationTest.OldRulesAndTheirUpgradePass`, `DisplacedSessionMayResendAReplaceThatHasLeftTheTable`, and the mutants of limits, which the check `history` must now catch alone.
 
 Cost: History format 3, with 8 more bytes for each engine record. A limited account's ack costs the checker a scan of up to 256 orders.
