@@ -115,19 +115,28 @@ ApiResult<Sequence> ClusterAccess::visit_reference_data(
     ClusterReader& reader, Sequence min_sequence,
     const std::function<void(const ReferenceData&)>& visit) {
   std::unique_lock lock{reference_mutex_};
-  if (const Sequence after = reference_sequence_; after < min_sequence) {
+  if (reference_sequence_ < min_sequence) {
     lock.unlock();
-    const auto snapshot = reader.fetch_reference_events(after, min_sequence);
-    KESTREL_RETURN_IF_ERROR(snapshot);
+    KESTREL_RETURN_IF_ERROR(load_reference_data(reader, min_sequence));
     lock.lock();
-    for (const StreamEvent& event : get_events_after(snapshot->events, reference_sequence_)) {
-      reference_data_.apply_event(event);
-      trading_day_.apply_event(event);
-    }
-    reference_sequence_ = std::max(reference_sequence_, snapshot->sequence);
   }
   visit(reference_data_);
   return reference_sequence_;
+}
+
+ApiResult<> ClusterAccess::load_reference_data(ClusterReader& reader, Sequence min_sequence) {
+  std::unique_lock lock{reference_mutex_};
+  const Sequence after = reference_sequence_;
+  lock.unlock();
+  const auto snapshot = reader.fetch_reference_events(after, min_sequence);
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  lock.lock();
+  for (const StreamEvent& event : get_events_after(snapshot->events, reference_sequence_)) {
+    reference_data_.apply_event(event);
+    trading_day_.apply_event(event);
+  }
+  reference_sequence_ = std::max(reference_sequence_, snapshot->sequence);
+  return {};
 }
 
 ApiResult<TradingDay> ClusterAccess::fetch_trading_day(ClusterReader& reader,

@@ -68,6 +68,9 @@ class ClusterAccess {
       ClusterReader& reader, Sequence min_sequence,
       const std::function<void(const ReferenceData&)>& visit);
 
+  /// Advances the reference data to that of any replica that has reached `min_sequence`.
+  [[nodiscard]] ApiResult<> load_reference_data(ClusterReader& reader, Sequence min_sequence);
+
   /// Returns the day at `min_sequence` or a later one.
   [[nodiscard]] ApiResult<TradingDay> fetch_trading_day(ClusterReader& reader,
                                                         Sequence min_sequence);

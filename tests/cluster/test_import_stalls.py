@@ -9,6 +9,7 @@ from kestrel_client import Accepted, Canceled, RejectReason, TimeInForce
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, open_session
 from support.waiting import Deadline, sleep_until, wait_until
+from test_request_outcomes import post_action
 
 ROW_COUNT = 190_000
 TRADER_ID = LARGE_ACCOUNT_IDS[0]
@@ -54,6 +55,11 @@ def test_only_a_permitted_control_is_urgent(start_exchange):
     operator.run_command("account unrestrict 2 SYM000")
     assert count_urgent_messages(cluster) == 0
 
+    desk.run_command("firm set-limit NORTH 2000000")
+    previous_count = count_urgent_messages(cluster)
+    operator.expect_refusal("forbidden", "firm set-limit NORTH 3000000")
+    assert count_urgent_messages(cluster) == previous_count
+
     # A kill waits for no read. Any other control is announced, and is then urgent itself.
     for command, message_count in [
         ("account set-limits {account_id} --max-open-orders 1", 2), ("firm suspend {firm}", 2),
@@ -68,6 +74,19 @@ def test_only_a_permitted_control_is_urgent(start_exchange):
         operator.run_command(command.format(account_id=2, firm="NORTH"))
         # A slow command is also sent to another admin node, or again.
         assert count_urgent_messages(cluster) >= previous_count + message_count, command
+
+
+def test_new_operators_control_needs_no_read_barrier(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    token = desk.create_operator("rita", "risk").token
+    sequence = max(cluster.fetch_metrics("sequencer", "stream_last_sequence"))
+    for node in cluster.get_nodes("sequencer"):
+        node.wait_for_metric("stream_last_sequence", sequence)
+    cluster.set_fault_rules("sequencer", {"kinds": ["barrier_request"], "drop": 1})
+    for command, values in [("account set-limits", {"max_open_orders": 1}), ("account kill", {})]:
+        assert post_action(cluster.nodes["admin-0"], command, values | {"account_id": 1},
+                           token)[0] == 200
 
 
 def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
@@ -113,10 +132,11 @@ def test_trading_stops_until_a_control_behind_an_import_applies(start_exchange, 
     desk.apply_action("account import", write_accounts(path, 100))
     session = open_session(cluster, TRADER_ID)
     leader = cluster.find_leader("sequencer")
+    operator = desk.create_operator("rita", "risk")  # No admin node has read its token yet.
     sequence = leader.fetch_metric("stream_last_sequence")
     with desk.start_command("account import --update", write_accounts(path, 50)) as importer:
         wait_until(lambda: leader.fetch_metric("stream_last_sequence") > sequence, "the import")
-        with desk.start_command(command) as control:
+        with operator.start_command(command) as control:
             wait_until(lambda: count_urgent_messages(cluster) > 0, "the control's announcement")
             end_time = time.monotonic() + MAX_CONTROL_SECONDS
             deadline = Deadline("the control")

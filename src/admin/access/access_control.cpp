@@ -86,8 +86,10 @@ ApiResult<bool> restrict_parameter(const Parameter& parameter, Call& call) {
 StreamEvent make_subject_event(const Endpoint& endpoint, const Arguments& arguments) {
   const Parameter& subject = endpoint.parameters.front();
   if (std::holds_alternative<FirmName>(subject.prototype)) {
-    const Firm firm{.name = arguments.get_value<FirmName>(subject.name)};
-    return make_event(EventType::kFirmChanged, kNoAccount, FirmChange{firm, FirmAction::kSuspend});
+    const auto limit = arguments.find_value<Money>("limit");  // A firm may only lower it.
+    const FirmChange change{{arguments.get_value<FirmName>(subject.name), limit.value_or(Money{})},
+                            limit ? FirmAction::kSetLimit : FirmAction::kSuspend};
+    return make_event(EventType::kFirmChanged, kNoAccount, change);
   }
   if (std::holds_alternative<Username>(subject.prototype)) {
     return make_event(EventType::kCredentialChanged, kNoAccount,
@@ -135,12 +137,17 @@ ApiResult<Caller> authenticate_caller(const Endpoint& endpoint, const ReceivedRe
   const auto reader = cluster.acquire_reader();
   KESTREL_RETURN_IF_ERROR(reader);
   KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
+  // A read barrier waits for an import. A control does not need one, because the sequencer checks
+  // its operator. Neither does `action time`, which precedes it and reveals only a clock.
+  const bool is_time_critical = endpoint.is_urgent() || endpoint.group_name == "action";
+  if (!caller && is_time_critical) {
+    KESTREL_RETURN_IF_ERROR(cluster.load_reference_data(**reader, Sequence{}));
+    KESTREL_RETURN_IF_ERROR(cluster.visit_reference_data(**reader, Sequence{}, set_caller));
+  }
   if (caller) {
     announce_control(endpoint, read_values, *caller, cluster);
   }
-  // `action time` precedes each control and reveals only a clock, so it does not wait for an
-  // import.
-  const bool has_bounded_wait = caller && endpoint.group_name == "action";
+  const bool has_bounded_wait = caller && is_time_critical;
   if (!caller || !endpoint.is_kill_switch()) {
     const auto fetch_sequence = [&] { return (*reader)->fetch_last_sequence(); };
     const auto sequence =

@@ -12,7 +12,7 @@ namespace kestrel::admin {
 using ValueReader = std::function<ApiResult<Json>()>;
 
 /// Returns the holder of the token of `request`, or kUnauthorized if a revocation has returned
-/// before this call. A kill switch avoids that read, because the sequencer refuses it then.
+/// before this call. A control waits little or not for that read: the sequencer refuses it then.
 [[nodiscard]] ApiResult<Caller> authenticate_caller(const Endpoint& endpoint,
                                                     const ReceivedRequest& request,
                                                     const ValueReader& read_values,
