@@ -74,7 +74,7 @@ class AccountPort {
   /// Returns the highest id that a submitted request has tried to use since the previous call.
   [[nodiscard]] virtual OrderId take_max_received_id(Account& account) = 0;
   /// Precedes the request that it names.
-  virtual void submit_label(const OrderLabel& label) = 0;
+  virtual void submit_label(const Account& account, const OrderLabel& label) = 0;
   /// Makes every id through `order_id` a resend for the rest of the day.
   virtual void mark_order_id_used(Account& account, OrderId order_id) = 0;
   virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;

@@ -174,8 +174,10 @@ gateway::Account& Gateway::open_account(AccountId account_id, gateway::Client& c
                                         std::uint8_t account_index, bool cancel_on_disconnect,
                                         const gateway::LoginTerms& terms) {
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
-  labels_.erase_labels(account_id);
-  return ownership_.request_account(account_id, client, account_index, cancel_on_disconnect, terms);
+  Account& account =
+      ownership_.request_account(account_id, client, account_index, cancel_on_disconnect, terms);
+  labels_.erase_labels(&account.get_orders());
+  return account;
 }
 
 void Gateway::close_account(Account& account) {
@@ -189,10 +191,10 @@ void Gateway::submit_request(Account& account, const gateway::ClientRequest& req
   accounts_.add_request(account, request);
 }
 
-void Gateway::submit_label(const OrderLabel& label) {
+void Gateway::submit_label(const Account& account, const OrderLabel& label) {
   if (node_.versions->get_active_version() >= RuleVersion::kRelease040) {
     accounts_.flush_requests();  // An earlier Cancel of the order must not take it.
-    labels_.add_label(label, now_.monotonic);
+    labels_.add_label(&account.get_orders(), label, now_.monotonic);
   }
 }
 

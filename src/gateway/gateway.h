@@ -74,7 +74,7 @@ class Gateway final : public Node,
     accounts_.flush_requests();
     return account.take_max_received_id();
   }
-  void submit_label(const OrderLabel& label) override;
+  void submit_label(const Account& account, const OrderLabel& label) override;
   void mark_order_id_used(Account& account, OrderId order_id) override {
     account.mark_order_id_used(order_id);
   }

@@ -44,13 +44,14 @@ class EngineLink {
         labels_{labels},
         channel_{context, make_engine_node(engine_id)} {}
 
-  void send_request(const auto& request, const PendingRequest& pending) {
+  void send_request(const OrderTracker* tracker, const auto& request,
+                    const PendingRequest& pending) {
     if (!is_stamp_queued_) [[unlikely]] {
       is_stamp_queued_ = true;
       channel_.send_message(stamp_);
     }
     if (!labels_.is_empty()) [[unlikely]] {
-      send_label(request.type, request.account_id, request.order_id);
+      send_label(tracker, request.type, request.order_id);
     }
     channel_.send_message(request);
     answer_time_ = pending_requests_.empty() ? now_.monotonic : answer_time_;
@@ -63,10 +64,11 @@ class EngineLink {
   /// Sends the reduction of an order that the engine has restated from a day that the stream has
   /// yet to reach. The engine would refuse it under the usual stamp, as a request of the previous
   /// day.
-  void send_ahead_of_stream(const auto& request, const PendingRequest& pending) {
+  void send_ahead_of_stream(const OrderTracker* tracker, const auto& request,
+                            const PendingRequest& pending) {
     const Sequence sequence = stamp_.sequence;
     set_stamp_sequence(Sequence{UINT64_MAX});
-    send_request(request, pending);
+    send_request(tracker, request, pending);
     set_stamp_sequence(sequence);
   }
 
@@ -232,10 +234,11 @@ class EngineLink {
     std::optional<FenceRequest> waiting;
   };
 
-  [[gnu::noinline]] void send_label(MessageType type, AccountId account_id, OrderId order_id) {
+  [[gnu::noinline]] void send_label(const OrderTracker* tracker, MessageType type,
+                                    OrderId order_id) {
     const bool is_for_cancel =
         type == MessageType::kCancelRequest || type == MessageType::kModifyRequest;
-    if (const auto label = labels_.take_label(account_id, order_id, is_for_cancel)) {
+    if (const auto label = labels_.take_label(tracker, order_id, is_for_cancel)) {
       channel_.send_message(*label);
     }
   }

@@ -2,24 +2,25 @@
 
 namespace kestrel::gateway {
 
-void LabelTable::add_label(const OrderLabel& label, MonotonicTime now) {
+void LabelTable::add_label(const OrderTracker* tracker, const OrderLabel& label,
+                           MonotonicTime now) {
   if (additions_.size() == kMaxLabelCount) {
     expire_oldest_label();
   }
-  const Key key{label.account_id, label.order_id, label.is_for_cancel};
+  const Key key{tracker, label.order_id, label.is_for_cancel};
   labels_.insert_or_assign(key, std::pair{label, now});
   additions_.emplace_back(key, now);
 }
 
-std::optional<OrderLabel> LabelTable::take_label(AccountId account_id, OrderId order_id,
+std::optional<OrderLabel> LabelTable::take_label(const OrderTracker* tracker, OrderId order_id,
                                                  bool is_for_cancel) {
-  const auto entry = labels_.extract({account_id, order_id, is_for_cancel});
+  const auto entry = labels_.extract({tracker, order_id, is_for_cancel});
   return entry ? std::optional{entry.mapped().first} : std::nullopt;
 }
 
-void LabelTable::erase_labels(AccountId account_id) {
-  labels_.erase(labels_.lower_bound({account_id, OrderId{}, false}),
-                labels_.upper_bound({account_id, OrderId{UINT32_MAX}, true}));
+void LabelTable::erase_labels(const OrderTracker* tracker) {
+  labels_.erase(labels_.lower_bound({tracker, OrderId{}, false}),
+                labels_.upper_bound({tracker, OrderId{UINT32_MAX}, true}));
 }
 
 void LabelTable::expire_labels(MonotonicTime now) {

@@ -8,23 +8,26 @@
 
 namespace kestrel::gateway {
 
+class OrderTracker;
+
 /// The labels whose requests have not been sent to an engine. A label is logged only with its
-/// request, so labels evade no limit of an account. That of a refused request expires.
+/// request, so labels evade no limit of an account. That of a refused request expires. Each belongs
+/// to one session's `tracker`, because another session of the account can use the same order id.
 class LabelTable {
  public:
   static constexpr std::size_t kMaxLabelCount = 65'536;  // One more expires the oldest.
   static constexpr Duration kLifetime = 10s;
 
   [[nodiscard]] bool is_empty() const { return labels_.empty(); }
-  void add_label(const OrderLabel& label, MonotonicTime now);
-  [[nodiscard]] std::optional<OrderLabel> take_label(AccountId account_id, OrderId order_id,
+  void add_label(const OrderTracker* tracker, const OrderLabel& label, MonotonicTime now);
+  [[nodiscard]] std::optional<OrderLabel> take_label(const OrderTracker* tracker, OrderId order_id,
                                                      bool is_for_cancel);
-  /// The account's next session may reuse their order ids.
-  void erase_labels(AccountId account_id);
+  /// `tracker` is new, and may have the address of an earlier one.
+  void erase_labels(const OrderTracker* tracker);
   void expire_labels(MonotonicTime now);
 
  private:
-  using Key = std::tuple<AccountId, OrderId, bool>;
+  using Key = std::tuple<const OrderTracker*, OrderId, bool>;
   using Addition = std::pair<Key, MonotonicTime>;
 
   void expire_oldest_label();

@@ -40,9 +40,9 @@ inline void OrderTracker::send_request(EngineId engine_id, auto request, Pending
   unbounded_count_ += pending.may_cancel_orders ? 1 : 0;
   bound_.on_request_sent(pending.position, pending.max_release);
   if (is_ahead_of_stream_) [[unlikely]] {
-    context_.get_engine(engine_id).send_ahead_of_stream(request, pending);
+    context_.get_engine(engine_id).send_ahead_of_stream(this, request, pending);
   } else {
-    context_.get_engine(engine_id).send_request(request, pending);
+    context_.get_engine(engine_id).send_request(this, request, pending);
   }
 }
 
@@ -344,7 +344,7 @@ void OrderTracker::send_barriers(EngineSet engines) {
     if (engines[index]) {
       ++barrier_count_;
       context_.engines[index].send_request(
-          CancelRequest{.epoch = epoch_, .account_id = account_id_},
+          this, CancelRequest{.epoch = epoch_, .account_id = account_id_},
           {.epoch = epoch_, .is_barrier = true});
     }
   }

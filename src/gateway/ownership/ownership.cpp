@@ -423,7 +423,7 @@ void Ownership::send_delayed_cancel(const DelayedCancel& cancel) {
       .reason = CancelReason::kSystem, .account_id = cancel.account_id, .epoch = cancel.epoch};
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     if (cancel.engines[index]) {
-      context_.engines[index].send_request(request, {.epoch = cancel.epoch});
+      context_.engines[index].send_request(/*tracker=*/nullptr, request, {.epoch = cancel.epoch});
     }
   }
 }

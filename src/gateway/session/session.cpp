@@ -348,7 +348,7 @@ void Session::on_debug_packet(std::string_view text) {
                      .order_id = packet->order_id,
                      .target_quantity = packet->target_quantity};
     std::ranges::copy(packet->text, label.text.begin());
-    context_.accounts.submit_label(label);
+    context_.accounts.submit_label(get_account(packet->account_index), label);
   }
 }
 

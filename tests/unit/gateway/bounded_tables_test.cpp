@@ -6,35 +6,40 @@
 namespace kestrel::gateway {
 namespace {
 
-OrderLabel make_label(std::uint32_t account_id, std::uint32_t order_id) {
-  return {.account_id = AccountId{account_id}, .order_id = OrderId{order_id}};
+/// A LabelTable only compares these addresses.
+const OrderTracker* get_tracker(std::size_t index) {
+  static const std::array<std::max_align_t, 4> trackers{};
+  return reinterpret_cast<const OrderTracker*>(&trackers.at(index));
 }
 
 TEST(LabelTableTest, LabelIsTakenOnceAndOnlyByItsRequest) {
   LabelTable table;
-  table.add_label(make_label(1, 5), {});
-  EXPECT_FALSE(table.take_label(AccountId{1}, OrderId{5}, /*is_for_cancel=*/true));
-  EXPECT_FALSE(table.take_label(AccountId{2}, OrderId{5}, /*is_for_cancel=*/false));
-  EXPECT_TRUE(table.take_label(AccountId{1}, OrderId{5}, /*is_for_cancel=*/false));
+  table.add_label(get_tracker(1), {.order_id = OrderId{5}}, {});
+  EXPECT_FALSE(table.take_label(get_tracker(1), OrderId{5}, /*is_for_cancel=*/true));
+  EXPECT_FALSE(table.take_label(get_tracker(2), OrderId{5}, /*is_for_cancel=*/false));
+  EXPECT_TRUE(table.take_label(get_tracker(1), OrderId{5}, /*is_for_cancel=*/false));
   EXPECT_TRUE(table.is_empty());
 }
 
 TEST(LabelTableTest, LabelEndsWithItsLifetimeItsSessionOrTheCapacity) {
   LabelTable table;
-  const auto take_label = [&](std::uint32_t account_id, std::uint32_t order_id) {
-    return table.take_label(AccountId{account_id}, OrderId{order_id}, false).has_value();
+  const auto add_label = [&](std::size_t index, std::uint32_t order_id, Duration time) {
+    table.add_label(get_tracker(index), {.order_id = OrderId{order_id}}, MonotonicTime{time});
   };
-  table.add_label(make_label(1, 1), {});
-  table.add_label(make_label(1, 2), {});
-  table.add_label(make_label(1, 2), MonotonicTime{1s});
-  table.add_label(make_label(2, 1), MonotonicTime{1s});
+  const auto take_label = [&](std::size_t index, std::uint32_t order_id) {
+    return table.take_label(get_tracker(index), OrderId{order_id}, false).has_value();
+  };
+  add_label(1, 1, 0s);
+  add_label(1, 2, 0s);
+  add_label(1, 2, 1s);
+  add_label(2, 1, 1s);
   table.expire_labels(MonotonicTime{LabelTable::kLifetime});
-  table.erase_labels(AccountId{2});
+  table.erase_labels(get_tracker(2));
   EXPECT_TRUE(take_label(1, 2));
   EXPECT_TRUE(table.is_empty());
 
   for (std::uint32_t order_id = 0; order_id <= LabelTable::kMaxLabelCount; ++order_id) {
-    table.add_label(make_label(3, order_id), MonotonicTime{20s});
+    add_label(3, order_id, 20s);
   }
   EXPECT_FALSE(take_label(3, 0));
   EXPECT_TRUE(take_label(3, 1));
