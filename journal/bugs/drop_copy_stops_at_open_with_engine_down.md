@@ -1,17 +1,16 @@
-# drop_copy_stops_at_open_with_engine_down: An engine that is down at the open stops the drop copy of every other engine
+# drop_copy_stops_at_open_with_engine_down: An engine that was down at the open stopped the drop copy of every other engine
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
-Symptom: With one engine without a quorum during `day start`, the other engines' trades of the new day reach the drop
-copy only when it returns. None is lost, and the session logs the delay.
+Symptom: With one engine without a quorum during `day start`, the other engines' trades of the new day reached the drop
+copy only when it returned. None was lost.
 
-Cause: A followed day ends once every engine has begun the next, and a session reads one day at a time.
+Cause: A followed day ended once every engine had begun the next, and a session read one day at a time.
 
-Fix: None. The export's cursor needs a day for each engine, and the translator orders by day. Following two days with
-two cursors could send the returning engine's new day before the rest of its old one.
+Fix: The export then offers a cursor of the next day in which the unavailable engines first finish the earlier one. The session keeps that day's orders until they have.
 
-Test: `test_engine_that_is_down_at_the_open_delays_no_other` is an expected failure.
+Test: `test_engine_that_is_down_at_the_open_delays_no_other`, also across a restart and a reset.
 
-Cost: None.
+Cost: The returning engine's earlier day follows other engines' reports of the new one. It needs rule version 4, and an engine can lag by one day only: a day cannot end without it.

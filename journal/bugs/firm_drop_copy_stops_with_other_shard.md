@@ -1,6 +1,6 @@
 # firm_drop_copy_stops_with_other_shard: A firm's drop copy stopped while another shard's account services were down
 
-Status: fixed for a running session on a stream that is not busy
+Status: fixed, unless the trade journal no longer has the events since the admin node last listed the firms' accounts
 
 Found by: a model tester.
 
@@ -8,8 +8,8 @@ Symptom: The session stayed up, and got no report.
 
 Cause: Each page with a new stream sequence copied the ledgers of every shard, to list the firm's accounts.
 
-Fix: `FirmDirectory` follows the stream between two pages.
+Fix: `FirmDirectory` follows the stream between two pages. If a copy fails, it reads the stream over any distance, from the genesis if necessary, because every shard's services have all of it.
 
-Test: `test_drop_copy_continues_while_another_shards_account_services_are_down`, whose case with a later logon is an expected failure.
+Test: `test_drop_copy_continues_while_another_shards_account_services_are_down`.
 
-Cost: A logon, a change of the firm's accounts, and a gap of over 8,192 events between two pages still need every shard.
+Cost: During such an outage, the admin node reads the whole stream, and a copy that fails delays a page by 3 s every 30 s.

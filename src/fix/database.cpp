@@ -146,13 +146,17 @@ constexpr const char* kUnversionedTables = R"(
   CREATE TABLE IF NOT EXISTS drop_copy_accounts (
     username, account_id, PRIMARY KEY (username, account_id)) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS drop_copy_runs (
-    username PRIMARY KEY, run_number, generation, first_number) WITHOUT ROWID;
+    username PRIMARY KEY, run_number, generation, first_number, first_cursor,
+    previous_day_run_number) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS record_labels (
     run_name, engine_index, order_key, entry_index, username, text,
     PRIMARY KEY (run_name, engine_index, order_key)) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS confirmed_cancels (
     username, order_key, PRIMARY KEY (username, order_key)) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS min_order_id (order_id);
+  CREATE TABLE IF NOT EXISTS deleted_logins (username PRIMARY KEY, next_order_id) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS client_clocks (
+    username PRIMARY KEY, day_index, day_offset, previous_day_offset) WITHOUT ROWID;
 )";
 
 constexpr char kFieldDelimiter = '\x01';

@@ -316,7 +316,11 @@ PersistentClient::PersistentClient(const std::string& url, const std::string& to
 PersistentClient::~PersistentClient() = default;
 
 Result<std::string> PersistentClient::send_request(const HttpRequest& request) {
-  return extract_body(send_with_client(*client_, request, timeout_).response);
+  return extract_body(fetch_response(request));
+}
+
+Result<HttpResponse> PersistentClient::fetch_response(const HttpRequest& request) {
+  return send_with_client(*client_, request, timeout_).response;
 }
 
 Result<std::string> fetch_status_text(const std::string& url, Duration timeout) {

@@ -60,6 +60,8 @@ class PersistentClient {
 
   /// Makes one attempt, and returns the body of a 200 response.
   [[nodiscard]] Result<std::string> send_request(const HttpRequest& request);
+  /// Likewise, but returns any response.
+  [[nodiscard]] Result<HttpResponse> fetch_response(const HttpRequest& request);
 
  private:
   std::unique_ptr<httplib::Client> client_;

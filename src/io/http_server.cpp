@@ -90,29 +90,34 @@ struct OptionalTlsStream {
         : tcp_stream.async_write_some(buffers, std::forward<decltype(handler)>(handler));
   }
 
-  boost::beast::tcp_stream& tcp_stream;
+  boost::beast::tcp_stream tcp_stream;
   std::optional<asio::ssl::stream<boost::beast::tcp_stream&>> tls;
 };
 
+/// `tls_context` is null for plain HTTP.
+std::unique_ptr<OptionalTlsStream> make_stream(tcp::socket socket, TlsContext* tls_context) {
+  auto stream = std::make_unique<OptionalTlsStream>(boost::beast::tcp_stream{std::move(socket)});
+  if (tls_context != nullptr) {
+    error_code error;  // Each record is a write of its own.
+    std::ignore = stream->tcp_stream.socket().set_option(tcp::no_delay{true}, error);
+    stream->tls.emplace(stream->tcp_stream, tls_context->create_session().release());
+  }
+  return stream;
+}
+
+/// One request on a stream, which the next one's object takes over.
 class Connection {
  public:
-  /// `tls_context` is null for plain HTTP.
-  Connection(ServerState& server, tcp::socket socket, asio::ip::address_v4 address,
-             TlsContext* tls_context)
+  Connection(ServerState& server, std::unique_ptr<OptionalTlsStream> stream,
+             asio::ip::address_v4 address)
       : server_{server},
-        stream_{std::move(socket)},
+        owned_stream_{std::move(stream)},
         address_{std::move(address)},
         list_{&server.anonymous_connections},
         position_{list_->insert(list_->end(), this)} {
     parser_.header_limit(HttpServer::kMaxHeaderBytes);
     parser_.body_limit(UINT64_MAX);  // Until the route is known.
-    if (tls_context != nullptr) {
-      request_.is_encrypted = true;
-      error_code error;
-      std::ignore = stream_.socket().set_option(tcp::no_delay{true},
-                                                error);  // Each record is a write of its own.
-      message_stream_.tls.emplace(stream_, tls_context->create_session().release());
-    }
+    request_.is_encrypted = message_stream_.tls.has_value();
   }
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -121,13 +126,12 @@ class Connection {
   /// Returns the object for the socket's next request, or null. Throws if the connection fails.
   awaitable<std::unique_ptr<Connection>> serve_request() {
     stream_.expires_after(kTransferTimeout);
-    if (message_stream_.tls) {
+    if (message_stream_.tls && SSL_is_init_finished(message_stream_.tls->native_handle()) == 0) {
       co_await message_stream_.tls->async_handshake(asio::ssl::stream_base::server, use_awaitable);
     }
     co_await write_response(co_await process_request());
     if (can_persist()) {
-      auto next =
-          std::make_unique<Connection>(server_, stream_.release_socket(), address_, nullptr);
+      auto next = std::make_unique<Connection>(server_, std::move(owned_stream_), address_);
       next->move_to_list(list_);
       co_return next;
     }
@@ -152,7 +156,7 @@ class Connection {
  private:
   [[nodiscard]] bool can_persist() const {
     return route_ != nullptr && route_->is_persistent && list_ == &server_.authorized_connections &&
-           !message_stream_.tls && parser_.is_done() && parser_.keep_alive() && buffer_.size() == 0;
+           parser_.is_done() && parser_.keep_alive() && buffer_.size() == 0;
   }
 
   awaitable<HttpResponse> process_request() {
@@ -324,8 +328,9 @@ class Connection {
   }
 
   ServerState& server_;
-  boost::beast::tcp_stream stream_;
-  OptionalTlsStream message_stream_{stream_};
+  std::unique_ptr<OptionalTlsStream> owned_stream_;
+  OptionalTlsStream& message_stream_ = *owned_stream_;
+  boost::beast::tcp_stream& stream_ = message_stream_.tcp_stream;
   asio::ip::address_v4 address_;
   std::list<Connection*>* list_;
   std::list<Connection*>::iterator position_;
@@ -405,8 +410,8 @@ class HttpServer::Listener {
         co_await sleep_for(kRetryInterval);  // The process may be out of descriptors.
         continue;
       }
-      auto connection = std::make_unique<Connection>(state_, std::move(socket),
-                                                     peer.address().to_v4(), tls_context);
+      auto connection = std::make_unique<Connection>(
+          state_, make_stream(std::move(socket), tls_context), peer.address().to_v4());
       asio::co_spawn(context_, serve_connection(std::move(connection)), asio::detached);
       close_oldest(state_.anonymous_connections, state_.router.max_anonymous_count);
     }

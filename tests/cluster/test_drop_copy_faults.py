@@ -7,16 +7,18 @@ import pathlib
 import re
 import select
 import shutil
+import socket
 import threading
 import time
 
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import DropCopy, RawConnection, log_on, pause_adapter
-from support.recovery import resume_market
+from support.fix import (Adapter, DropCopy, RawConnection, check_fields, log_on, make_order,
+                         pause_adapter)
+from support.recovery import resume_market, start_new_generation
 from support.risk_desk import RiskDesk
-from support.session import open_session
+from support.session import FULL_QUANTITY, SYMBOLS, open_session, send_login
 from support.waiting import TIMEOUT_SECONDS, wait_until
 from test_slow_disks import stall_disks
 from test_tls import TLS_PORTS, write_certificate
@@ -153,27 +155,79 @@ def test_admin_node_that_reaches_no_engine_is_left(cluster, desk):
         server.shutdown()
 
 
-@pytest.mark.xfail(reason="drop_copy_stops_at_open_with_engine_down: all engines share one day",
-                   strict=True, raises=pytest.fail.Exception)
-def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_copy):
+@pytest.mark.parametrize("interruption", [None, "restart", "reset"])
+def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_copy, interruption):
     desk.apply_action("account set-engines 1 0")
     desk.end_day()
     desk.start_day()
     copy = log_on(drop_copy, login="copy")
-    desk.end_day()
-    kill_nodes(cluster.get_nodes("engine-1")[:2])
-    with desk.start_command(desk.format_day_command("start")) as command:
-        wait_until(lambda: desk.fetch_json("day show")["day_number"] == 3)
-        command.kill()
+    open_session(cluster, 2).enter_order(7, symbol=SYMBOLS[1], client_order_id="expiring")
+    order_id = copy.expect_message(ClOrdID="expiring")["OrderID"]
+    copy.acknowledge_reports()
+    with pause_adapter(drop_copy):
+        desk.end_day()
+        kill_nodes(cluster.get_nodes("engine-1"))
+        with desk.start_command(desk.format_day_command("start")) as command:
+            wait_until(lambda: desk.fetch_json("day show")["day_number"] == 3)
+            command.kill()
     open_session(cluster).enter_order(1, client_order_id="order")
-    copy.socket.settimeout(5)
-    try:
-        copy.expect_message(ClOrdID="order")
-    except TimeoutError:
-        pytest.fail("the drop copy has no report of engine 0")
+    copy.expect_message(ClOrdID="order")
+    copy.acknowledge_reports()
+    if interruption:
+        drop_copy.stop_process()
+        drop_copy.start_process()
+    if interruption == "restart":
+        copy = log_on(drop_copy, copy.next_number, login="copy")
+    elif interruption == "reset":
+        copy = log_on_with_reset(drop_copy)
+        copy.expect_message(ClOrdID="order", PossResend="Y")
+
+    cluster.start_nodes()
+    # It has the UserRefNum of the first order.
+    open_session(cluster, 2).enter_order(8, symbol=SYMBOLS[1], client_order_id="later")
+    copy.expect_message(ExecType="C", ClOrdID="expiring", OrderID=order_id, OrderQty=7)
+    copy.expect_message(ExecType=0, ClOrdID="later", OrderQty=8)
 
 
-def test_https_polls_share_the_trusted_authorities(init_exchange, monkeypatch):
+def test_break_of_an_earlier_generation_names_no_later_order(cluster, desk, drop_copy):
+    open_session(cluster, 1).enter_order(10)
+    match_number = open_session(cluster, 2).execute_order(10, side="S").match_number
+    wait_until(desk.export_trades)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    copy = log_on(drop_copy, login="copy")
+    session = open_session(cluster, 1)
+    session.enter_order(77, side="S", symbol=SYMBOLS[1])
+    desk.run_command("trades break", match_number, "--reason", "error")
+    check_fields(copy.skip_to_message(ExecType="H", Account=1),
+                 dict(OrderID="NONE", Symbol=SYMBOLS[0], Side=1))
+
+
+def test_label_of_a_refused_order_names_no_order_of_the_next_session(cluster, desk):
+    with contextlib.closing(Adapter(cluster)) as adapter:
+        trader = log_on(adapter)
+        trader.enter_order("first")
+        cluster.set_fault_rules("sequencer", {"sources": ["gateway"], "drop": 1})
+        session = send_login(cluster)
+        for index in range(10):
+            trader.send_message(make_order(f"refused-{index}", OrderQty=FULL_QUANTITY + 1))
+            trader.expect_message(ExecType=8)
+        cluster.set_fault_rules("sequencer")
+        session.expect_login()
+        session.receive_restatement()
+        for _ in range(10):
+            session.enter_order(1)
+    assert [row["label"] for row in desk.export_orders() if row["label"]] == ["first"]
+
+
+def list_client_addresses(host, port):
+    """Return the local addresses of the established connections to `host` and `port`."""
+    server = f"{socket.inet_aton(host)[::-1].hex().upper()}:{port:04X}"
+    rows = map(str.split, pathlib.Path("/proc/net/tcp").read_text().splitlines())
+    return {row[1] for row in rows if row[2:4] == [server, "01"]}
+
+
+def test_https_polls_share_a_connection_and_the_trusted_authorities(init_exchange, monkeypatch):
     cluster = init_exchange("tls_certificate_path=tls.crt", "tls_key_path=tls.key",
                             f"nodes.admin-0.tls_port={TLS_PORTS[0]}")
     write_certificate(cluster)
@@ -190,9 +244,12 @@ def test_https_polls_share_the_trusted_authorities(init_exchange, monkeypatch):
     start_time = time.monotonic()
     with contextlib.closing(HttpsDropCopy(cluster)) as drop_copy:
         copy, session = log_on(drop_copy, login="copy"), open_session(cluster)
+        addresses = set()  # A poll that is slow, as on a busy host, starts a new connection.
         for _ in range(20):
             session.enter_order(1)
             copy.expect_message(ExecType=0)
+            addresses |= list_client_addresses(drop_copy.host, TLS_PORTS[0]) or {len(addresses)}
+        assert len(addresses) < 10
         counters = pathlib.Path(f"/proc/{drop_copy.process.pid}/io").read_text()
     read_count = int(re.search(r"rchar: (\d+)", counters)[1]) // trust_path.stat().st_size
     assert 1 <= read_count <= 2 + (time.monotonic() - start_time) // 10

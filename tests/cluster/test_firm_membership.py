@@ -225,9 +225,7 @@ def test_firm_cannot_resume_another_clusters_export(start_exchange, tmp_path, op
     assert path.read_text() == text
 
 
-@pytest.mark.parametrize("is_logon_later", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="firm_drop_copy_stops_with_other_shard: a first page needs every shard",
-    raises=TimeoutError, strict=True))])
+@pytest.mark.parametrize("is_logon_later", [False, True])
 def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange,
                                                                             is_logon_later):
     cluster = start_exchange(options=["--account-services=4"])

@@ -143,7 +143,11 @@ HttpResponse make_response(OrderPage page) {
                                     {kCursorHeader, page.cursor},
                                     {kAtEndHeader, page.is_at_end ? "true" : "false"},
                                     {kWarningHeader, page.warning},
-                                    {kAccountHashHeader, page.account_hash}}};
+                                    {kAccountHashHeader, page.account_hash},
+                                    {kNextDayCursorHeader, page.next_day_cursor}}};
+  if (page.previous_day_engines != 0) {
+    response.headers.emplace(kPreviousDayEnginesHeader, std::to_string(page.previous_day_engines));
+  }
   std::erase_if(response.headers, [](const auto& header) { return header.second.empty(); });
   return response;
 }
@@ -204,7 +208,8 @@ HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
           std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint)),
       .accepts_token =
           std::bind_front(is_issued_token, std::cref(cluster_.get_initial_deployment())),
-      .is_external = true};
+      .is_external = true,
+      .is_persistent = endpoint.get_command() == "orders export"};  // A drop copy polls it.
   if (!is_query) {
     route.pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool;
     const std::size_t max_value_size =

@@ -33,11 +33,17 @@ struct OrderPage {
   std::string warning;     // With `follow`: why an engine's events are delayed.
   /// With `follow`, for a firm's operator: changes whenever the firm's accounts do.
   std::string account_hash;
+  /// With `follow`: continues with the next day, although unavailable engines have not ended this
+  /// one.
+  std::string next_day_cursor;
+  EngineMask previous_day_engines = 0;  // Their rows finish the day before that of such a cursor.
 };
 inline constexpr const char* kCursorHeader = "Kestrel-Cursor";
 inline constexpr const char* kAtEndHeader = "Kestrel-At-End";
 inline constexpr const char* kWarningHeader = "Kestrel-Warning";
 inline constexpr const char* kAccountHashHeader = "Kestrel-Account-Hash";
+inline constexpr const char* kNextDayCursorHeader = "Kestrel-Next-Day-Cursor";
+inline constexpr const char* kPreviousDayEnginesHeader = "Kestrel-Previous-Day-Engines";
 
 struct CsvFile {
   std::string text;

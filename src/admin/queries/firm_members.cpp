@@ -80,7 +80,7 @@ ApiResult<std::vector<AccountId>> FirmDirectory::list_accounts(Call& call, FirmI
     }
   }
   if (sequence_ < min_sequence) {
-    KESTREL_RETURN_IF_ERROR(copy_ledgers(call));
+    KESTREL_RETURN_IF_ERROR(catch_up(call, min_sequence));
   }
   if (account_ids_.empty()) {
     for (const auto& [account_id, id] : firm_ids_) {
@@ -91,6 +91,44 @@ ApiResult<std::vector<AccountId>> FirmDirectory::list_accounts(Call& call, FirmI
     }
   }
   return account_ids_[firm_id];
+}
+
+// A copy needs an account service of every shard, but any of them has the whole stream.
+ApiResult<> FirmDirectory::catch_up(Call& call, Sequence min_sequence) {
+  constexpr Duration kCopyRetryInterval = 30s;
+  constexpr Duration kReplayTimeout = 2s;
+  if (read_clocks().monotonic >= copy_retry_time_) {
+    const auto result = copy_ledgers(call);
+    if (result) {
+      return result;
+    }
+    copy_retry_time_ = read_clocks().monotonic + kCopyRetryInterval;
+  }
+  if (!sequence_) {
+    const Genesis& genesis = call.get_cluster().get_genesis();
+    for (const GenesisAccount& account : genesis.accounts) {
+      firm_ids_[account.id] = account.firm_id;
+    }
+    sequence_ = get_base_sequence(genesis);
+  }
+  for (const MonotonicTime deadline = read_clocks().monotonic + kReplayTimeout;
+       sequence_ < min_sequence;) {
+    if (read_clocks().monotonic >= deadline) {  // The next call continues.
+      return make_api_error(kUnavailable,
+                            "a shard's account services do not answer, and the firms' "
+                            "accounts are known only through sequence {} so far",
+                            *sequence_);
+    }
+    const auto result = call.get_reader().visit_range(
+        {*sequence_, std::min(min_sequence, *sequence_ + kMaxEventCount)},
+        [this](EventSpan events) { apply_events(events); });
+    if (!result) {
+      copy_retry_time_ = {};
+      return make_api_error(kUnavailable, "a shard's account services do not answer, and {}",
+                            result.error().message);
+    }
+  }
+  return {};
 }
 
 void FirmDirectory::add_events(SequenceRange range, EventSpan events) {

@@ -57,13 +57,16 @@ class FirmDirectory {
  private:
   /// `events` follow `sequence_`.
   void apply_events(EventSpan events);
+  /// Copies the ledgers, or reads the stream through `min_sequence` if that fails.
+  [[nodiscard]] ApiResult<> catch_up(Call& call, Sequence min_sequence);
   [[nodiscard]] ApiResult<> copy_ledgers(Call& call);
 
   std::timed_mutex mutex_;  // Held during a read or a copy.
   boost::unordered_flat_map<AccountId, FirmId> firm_ids_;
   std::map<FirmId, std::vector<AccountId>> account_ids_;  // Empty if `firm_ids_` has changed.
   std::optional<Sequence> sequence_;
-  MonotonicTime copy_time_;  // The earliest for the next copy.
+  MonotonicTime copy_time_;        // The earliest for the next copy.
+  MonotonicTime copy_retry_time_;  // After a failed copy, only the stream is read until this.
 };
 
 }  // namespace kestrel::admin

@@ -20,7 +20,8 @@ struct EngineCursor {
   EventPosition position;
   std::uint64_t last_index = kNoLastIndex;
   std::uint8_t replica_index = 0;
-  bool is_unavailable = false;  // In this page only.
+  bool is_unavailable = false;      // In this page only.
+  bool is_in_previous_day = false;  // See OrderExport::make_next_day_cursor.
 
   [[nodiscard]] bool has_day_ended() const { return position == kDayEnd; }
   [[nodiscard]] bool has_entries() const {
@@ -40,7 +41,8 @@ std::string format_cursor(const ExportCursor& cursor) {
   std::string text = fmt::format("{}-{}-{}", cursor.generation, cursor.day_number, cursor.sequence);
   for (const EngineCursor& engine : cursor.engines) {
     text += fmt::format("-{}-{}-{}-{}", engine.position.index, engine.position.ordinal,
-                        engine.last_index, engine.replica_index);
+                        engine.last_index,
+                        engine.replica_index + (engine.is_in_previous_day ? kReplicaCount : 0));
   }
   return text;
 }
@@ -59,6 +61,7 @@ ApiResult<ExportCursor> parse_cursor(const std::string& text) {
     cursor.engines.push_back({{get_number(index), get_number(index + 1)},
                               get_number(index + 2),
                               static_cast<std::uint8_t>(get_number(index + 3) % kReplicaCount)});
+    cursor.engines.back().is_in_previous_day = get_number(index + 3) >= kReplicaCount;
   }
   if (cursor.engines.empty() || format_cursor(cursor) != text) {
     return make_api_error(kInvalidArgument, "cursor: \"{:.100}\" is not a value of {}", text,
@@ -102,6 +105,9 @@ class OrderExport {
   ApiResult<> skip_gap(std::size_t engine_index, RecordPage& page);
   ApiResult<FirmFilter> fetch_filter(std::span<const std::span<const OrderEvent>> event_lists);
   void merge_pages(const std::vector<std::optional<EventPage>>& pages, const FirmFilter& filter);
+  /// If only unavailable engines keep a followed day from ending, returns a cursor of the next day,
+  /// in which those first finish this one. Otherwise returns an empty string.
+  ApiResult<std::string> make_next_day_cursor();
   /// Returns the page's warning, or an empty string. The last page of an export `has_ended`.
   [[nodiscard]] std::string describe_incompleteness(bool has_ended) const;
 
@@ -129,6 +135,10 @@ ApiResult<OrderPage> OrderExport::read_page() {
   const auto cursor_text = call_.find_value<std::string>("cursor");
   KESTREL_RETURN_IF_ERROR(load_manifest());
   KESTREL_RETURN_IF_ERROR(cursor_text ? resume_cursor(*cursor_text) : start_cursor());
+  EngineMask previous_day_engines = 0;
+  for (std::size_t index = 0; index < cursor_.engines.size(); ++index) {
+    previous_day_engines |= EngineMask{cursor_.engines[index].is_in_previous_day} << index;
+  }
   if (is_following_ && cursor_text) {
     extend_cursor();
   }
@@ -177,11 +187,42 @@ ApiResult<OrderPage> OrderExport::read_page() {
   const bool has_ended = is_following_
                              ? std::ranges::all_of(cursor_.engines, &EngineCursor::has_day_ended)
                              : !has_entries;
+  auto next_day_cursor = make_next_day_cursor();
+  KESTREL_RETURN_IF_ERROR(next_day_cursor);
   return OrderPage{.rows = std::move(rows_),
                    .content_type = format_ == TradeFormat::kCsv ? "text/csv" : "application/jsonl",
                    .cursor = has_ended ? "" : format_cursor(cursor_),
                    .is_at_end = !has_entries,
-                   .warning = describe_incompleteness(has_ended)};
+                   .warning = describe_incompleteness(has_ended),
+                   .next_day_cursor = std::move(*next_day_cursor),
+                   .previous_day_engines = previous_day_engines};
+}
+
+// An admin node of 0.4.0 would refuse such a cursor.
+ApiResult<std::string> OrderExport::make_next_day_cursor() {
+  const auto can_advance = [](const EngineCursor& engine) {
+    return engine.has_day_ended() || (engine.is_unavailable && !engine.is_in_previous_day);
+  };
+  const std::size_t ended_count =
+      std::ranges::count_if(cursor_.engines, &EngineCursor::has_day_ended);
+  if (!is_following_ || manifest_ || ended_count == 0 || ended_count == cursor_.engines.size() ||
+      !std::ranges::all_of(cursor_.engines, can_advance) ||
+      call_.get_cluster().get_rule_version() < RuleVersion::kRelease041) {
+    return "";
+  }
+  ExportCursor next = cursor_;
+  ++next.day_number;
+  KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
+    next.engines.resize(data.get_market_state().engine_count, {EngineCursor::kDayEnd});
+  }));
+  for (EngineCursor& engine : next.engines) {
+    if (engine.has_day_ended()) {
+      engine = {.last_index = 0, .replica_index = engine.replica_index};
+    } else {
+      engine.is_in_previous_day = true;
+    }
+  }
+  return format_cursor(next);
 }
 
 std::string OrderExport::describe_incompleteness(bool has_ended) const {
@@ -292,7 +333,8 @@ ApiResult<std::vector<std::optional<EventPage>>> OrderExport::fetch_pages(
     }
     EngineRecord record = get_record(index);
     auto page = record.fetch_page(kRecordEventsPath,
-                                  {engine.position, engine.last_index, cursor_.day_number,
+                                  {engine.position, engine.last_index,
+                                   cursor_.day_number - (engine.is_in_previous_day ? 1 : 0),
                                    cursor_.generation, account_ids.has_value()},
                                   account_ids.value_or(std::vector<AccountId>{}));
     engine.replica_index = record.get_replica_index();
@@ -397,10 +439,12 @@ void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages
       rows.emplace_back(&*event, index);
     }
     rows.insert(rows.end(), earlier, earlier_rows.end());
-    cursor_.engines[index].position = event != events.end() ? event->position
-                                      : header.status == PageStatus::kDayEnded
-                                          ? EngineCursor::kDayEnd
-                                          : header.next_position;
+    EngineCursor& engine = cursor_.engines[index];
+    engine.position = event != events.end() ? event->position : header.next_position;
+    if (event == events.end() && header.status == PageStatus::kDayEnded &&
+        !std::exchange(engine.is_in_previous_day, false)) {
+      engine.position = EngineCursor::kDayEnd;
+    }
   }
   constexpr std::size_t kUsualRowSize = 160;
   rows_.reserve(rows.size() * kUsualRowSize);

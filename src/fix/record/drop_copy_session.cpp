@@ -39,7 +39,7 @@ DropCopySession::DropCopySession(AdapterContext& context, const Logon& logon, Re
       call_{call},
       engine_{context, logon.credentials, *this, output} {
   load_state();
-  translator_.emplace(context_.database, access_.operator_name, state_.run_number);
+  open_translators();
   if (state_.day_number == 0) {
     state_.resend_time = context_.now.wall;
     state_.generation = access_.day.generation;
@@ -65,8 +65,12 @@ void DropCopySession::load_state() {
     stream >> state_.positions[key].first >> state_.positions[key].second;
   }
   context_.database.query_rows(
-      "SELECT generation, first_number FROM drop_copy_runs WHERE username = ? AND run_number = ?",
-      [&](SQLite::Statement& row) { read_columns(row, state_.generation, state_.first_number); },
+      "SELECT generation, first_number, first_cursor, previous_day_run_number FROM drop_copy_runs "
+      "WHERE username = ? AND run_number = ?",
+      [&](SQLite::Statement& row) {
+        read_columns(row, state_.generation, state_.first_number, state_.first_cursor,
+                     state_.previous_day_run_number);
+      },
       access_.operator_name, state_.run_number);
   saved_state_ = state_;
   // Release 0.4.0 has stored no generation. Only a restore lowers the day.
@@ -96,18 +100,32 @@ void DropCopySession::save_state() {
                                       access_.operator_name, access_.firm_name, state_.day_number,
                                       state_.run_number, state_.cursor, positions,
                                       state_.last_event_time, state_.resend_time);
-  context_.database.execute_statement("REPLACE INTO drop_copy_runs VALUES (?, ?, ?, ?)",
+  context_.database.execute_statement("REPLACE INTO drop_copy_runs VALUES (?, ?, ?, ?, ?, ?)",
                                       access_.operator_name, state_.run_number, state_.generation,
-                                      state_.first_number);
+                                      state_.first_number, state_.first_cursor,
+                                      state_.previous_day_run_number);
 }
 
-void DropCopySession::start_day(std::uint32_t day_number) {
+void DropCopySession::start_day(std::uint32_t day_number, std::string first_cursor,
+                                std::uint64_t previous_day_run_number) {
   state_.day_number = day_number;
-  state_.cursor.clear();
+  state_.cursor = first_cursor;
+  state_.first_cursor = std::move(first_cursor);
+  state_.previous_day_run_number = previous_day_run_number;
   state_.positions.clear();
   state_.first_number = INT_MAX;
-  translator_.emplace(context_.database, access_.operator_name, ++state_.run_number);
+  ++state_.run_number;
+  open_translators();
   page_.reset();
+}
+
+void DropCopySession::open_translators() {
+  translator_.emplace(context_.database, access_.operator_name, state_.run_number);
+  previous_day_translator_.reset();
+  if (!state_.first_cursor.empty()) {
+    previous_day_translator_.emplace(context_.database, access_.operator_name,
+                                     state_.previous_day_run_number);
+  }
   may_have_expired_orders_ = true;
 }
 
@@ -132,7 +150,7 @@ void DropCopySession::on_fix_logon(const Logon& logon) {
   state_.first_number = INT_MAX;
   may_have_held_reports_ = true;
   if (state_.day_number >= access_.day.number) {
-    start_day(state_.day_number);
+    start_day(state_.day_number, state_.first_cursor, state_.previous_day_run_number);
   }
 }
 
@@ -153,22 +171,32 @@ void DropCopySession::on_fix_request(const Message& request, WallTime /*arrival_
 
 void DropCopySession::process_slice() {
   engine_.process_slice();
-  may_have_expired_orders_ = may_have_expired_orders_ && translator_->delete_expired_orders();
+  EventTranslator& oldest = previous_day_translator_ ? *previous_day_translator_ : *translator_;
+  may_have_expired_orders_ = may_have_expired_orders_ && oldest.delete_expired_orders();
   poll_call();
   for (int count = 0; page_ && count < context_.slice_size && engine_.get_sender().is_ready();
        ++count) {
     if (next_event_index_ < page_->events.size()) {
       process_event(page_->events[next_event_index_++]);
-    } else if (page_->cursor.empty()) {
-      release_held_reports();
-      start_day(state_.day_number + 1);
     } else {
-      if (page_->is_at_end && page_->warning.empty()) {
-        release_held_reports();
-      }
-      state_.cursor = std::exchange(page_, std::nullopt)->cursor;
+      finish_page();
     }
   }
+}
+
+void DropCopySession::finish_page() {
+  if (page_->cursor.empty() || !page_->next_day_cursor.empty()) {
+    release_held_reports();
+    return start_day(state_.day_number + 1, page_->next_day_cursor, state_.run_number);
+  }
+  if (page_->is_at_end && page_->warning.empty()) {
+    release_held_reports();
+  }
+  if (previous_day_translator_ && page_->previous_day_engines == 0) {
+    state_.first_cursor.clear();
+    open_translators();
+  }
+  state_.cursor = std::exchange(page_, std::nullopt)->cursor;
 }
 
 // The next page is fetched while the current one is sent.
@@ -256,7 +284,10 @@ void DropCopySession::process_event(const RecordedEvent& event) {
   }
   last_position = event.position;
   state_.last_event_time = std::max(state_.last_event_time, event.time);
-  if (auto translation = translator_->translate_event(event)) {
+  const bool is_of_previous_day = (page_->previous_day_engines >> event.engine_index & 1) != 0;
+  EventTranslator& translator =
+      is_of_previous_day ? previous_day_translator_.value() : *translator_;
+  if (auto translation = translator.translate_event(event)) {
     Message& report = translation->report;
     report.insert({{Tag::kAccount, format_enum(event.account_id)}, {Tag::kCopyMsgIndicator, "Y"}});
     if (event.match_number != MatchNumber{}) {

@@ -54,6 +54,9 @@ class DropCopySession final : SessionListener {
     WallTime resend_time;  // The client may have the events through it.
     int generation = kUnknownGeneration;
     int first_number = INT_MAX;  // The reports from this MsgSeqNum on are of this run.
+    /// Both are set while an engine that was unavailable has yet to finish the previous day.
+    std::string first_cursor;
+    std::uint64_t previous_day_run_number = 0;
 
     bool operator==(const State&) const = default;
   };
@@ -63,7 +66,11 @@ class DropCopySession final : SessionListener {
   void on_fix_request(const Message& request, WallTime arrival_time) override;
 
   void load_state();
-  void start_day(std::uint32_t day_number);
+  /// See State for `first_cursor` and `previous_day_run_number`.
+  void start_day(std::uint32_t day_number, std::string first_cursor = {},
+                 std::uint64_t previous_day_run_number = 0);
+  void open_translators();
+  void finish_page();
   /// Continues with the first day that may differ from what has been read.
   void start_generation(const RecordDay& day);
   /// The repeat of the day has gone as far as it can.
@@ -84,6 +91,7 @@ class DropCopySession final : SessionListener {
   State saved_state_;
   std::shared_ptr<const FirmAccounts> accounts_;  // Shared with `call_`.
   std::optional<EventTranslator> translator_;
+  std::optional<EventTranslator> previous_day_translator_;
   std::optional<RecordedPage> page_;
   std::size_t next_event_index_ = 0;   // In `page_`.
   std::uint64_t call_run_number_ = 0;  // The result of a call of an earlier run is discarded.

@@ -1,5 +1,6 @@
 #include "fix/record/event_translator.h"
 
+#include "client/execution_attribution.h"
 #include "fix/reports.h"
 
 namespace kestrel::fix {
@@ -219,7 +220,9 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_break(
   while (order && order->has_pending_replace()) {
     order = find_order(event, order->new_terms.order_id);
   }
-  if (order && order->status == OrderStatus::kPendingNew) {  // A label that 0.4.0 has stored.
+  // The first is a label that 0.4.0 has stored. A new generation reuses the day's UserRefNums.
+  if (order && (order->status == OrderStatus::kPendingNew ||
+                order->generation != get_counter_generation(to_underlying(event.match_number)))) {
     order.reset();
   } else if (order) {
     order->cancel_client_order_id.clear();

@@ -121,6 +121,9 @@ RecordedPage parse_page(const HttpResponse& response) {
   RecordedPage page{.cursor = response.get_header_value("Kestrel-Cursor"),
                     .is_at_end = response.get_header_value("Kestrel-At-End") == "true",
                     .warning = response.get_header_value("Kestrel-Warning"),
+                    .next_day_cursor = response.get_header_value("Kestrel-Next-Day-Cursor"),
+                    .previous_day_engines = std::stoull(
+                        "0" + response.get_header_value("Kestrel-Previous-Day-Engines")),
                     .account_hash = response.get_header_value("Kestrel-Account-Hash")};
   std::istringstream lines{response.body};
   for (std::string line; std::getline(lines, line);) {
@@ -131,12 +134,23 @@ RecordedPage parse_page(const HttpResponse& response) {
 
 }  // namespace
 
+Result<FailoverResult> RecordClient::send_query(const std::string& target) {
+  constexpr const char* kNodeHeader = "Kestrel-Admin-Node";
+  if (poll_client_) {
+    if (auto response = poll_client_->fetch_response({"GET", target});
+        response && response->status == 200 && !response->get_header_value(kNodeHeader).empty()) {
+      return FailoverResult{std::move(*response), url_index_};
+    }
+    poll_client_.reset();
+  }
+  return send_with_failover(urls_, url_index_, {"GET", target}, token_,
+                            {.timeout = timeout_, .required_header = kNodeHeader});
+}
+
 template <typename Value>
 RecordResult<Value> RecordClient::fetch_value(const std::string& target,
                                               const auto& parse_response) {
-  const auto result =
-      send_with_failover(urls_, url_index_, {"GET", target}, token_,
-                         {.timeout = timeout_, .required_header = "Kestrel-Admin-Node"});
+  const auto result = send_query(target);
   if (!result) {
     return tl::unexpected{RecordError{0, result.error().message}};
   }
@@ -197,6 +211,12 @@ RecordResult<RecordedPage> RecordClient::fetch_followed_page(int generation,
     if (day->generation != generation) {
       return RecordedPage{.restored_day = *day};
     }
+  }
+  constexpr Duration kPollTimeout = 1s;
+  if (!page || !page->is_at_end || !page->warning.empty()) {
+    poll_client_.reset();
+  } else if (!poll_client_) {
+    poll_client_ = std::make_unique<PersistentClient>(urls_[url_index_], token_, kPollTimeout);
   }
   // The fault may be in this node's link to the engine.
   if (const MonotonicTime now = read_clocks().monotonic;

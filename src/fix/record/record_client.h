@@ -5,6 +5,8 @@
 
 #include "core/result.h"
 #include "fix/order.h"
+#include "io/http_client.h"
+#include "wire/stream_event.h"
 
 namespace kestrel::fix {
 
@@ -66,6 +68,9 @@ struct RecordedPage {
   std::string cursor;      // Empty in the last page.
   bool is_at_end = false;  // The next page has only events that are yet to happen.
   std::string warning;
+  /// Continues with the next day, in which the engines that are unavailable first finish this one.
+  std::string next_day_cursor;
+  EngineMask previous_day_engines = 0;    // Their events in this page are of the previous day.
   std::optional<RecordDay> restored_day;  // Replaces the page; see fetch_followed_page.
   std::string account_hash;               // Changes with the firm's accounts. Empty for the venue.
   std::optional<FirmAccounts> changed_accounts;  // Set by add_changed_accounts.
@@ -107,6 +112,7 @@ class RecordClient {
 
  private:
   [[nodiscard]] RecordResult<RecordDay> fetch_day();
+  [[nodiscard]] Result<FailoverResult> send_query(const std::string& target);
   template <typename Value>
   RecordResult<Value> fetch_value(const std::string& target, const auto& parse_response);
 
@@ -115,6 +121,9 @@ class RecordClient {
   Duration timeout_;
   std::size_t url_index_ = 0;  // Of the node that answered last.
   MonotonicTime switch_time_;  // The earliest at which a page's warning selects the next node.
+  /// To that node, while polls find the record's end without a delay. It saves a TLS handshake
+  /// each.
+  std::unique_ptr<PersistentClient> poll_client_;
 };
 
 }  // namespace kestrel::fix
