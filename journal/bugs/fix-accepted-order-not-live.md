@@ -1,21 +1,21 @@
-# fix-accepted-order-not-live: An order that was live is reported as Rejected if its answer is lost and it then closes unfilled
+# fix-accepted-order-not-live: FIX guessed the outcome of an order that closed while it was disconnected
 
-Status: fixed for an unanswered order; open for an unanswered replace, and for a cancel by the desk
+Status: fixed
 
 Found by: a model tester.
 
 Symptom: Orders that the drop copy showed as New and Expired got Rejected with `not_live_after_reconnect` in their
-session. Likewise, a session does not learn of an unanswered replace whose order then closes, and shows as Expired an
-order that the desk canceled while it was away. No execution is missing.
+session. Likewise, an applied replace or cancel whose answer was lost got an OrderCancelReject, and an order that the desk
+had canceled was Expired. No execution was missing.
 
-Cause: A gateway restates only open orders and executions. The adapter has no operator's token, so it cannot read the
-order record.
+Cause: A gateway restates only open orders and executions, and the adapter reported the likeliest outcome for the rest.
 
-Fix: Such an order is Rejected only if the end marker, of its own day and generation, shows that no engine has logged its UserRefNum or a later one,
-or if another order of that day has the number. Otherwise it is Done for Day, which says only that it is not working. For the other two cases an engine would have to keep the outcomes of closed
-orders for a fence; both are reported as closed, with the right executed quantity and `not_live_after_reconnect`.
+Fix: The adapter claims only what the end marker proves. An order is Rejected, and a replace refused, only if no engine has logged its UserRefNum. A cancel is refused only if it
+was never sent. An order is Canceled only if its day is open or its cancel was confirmed. Anything else is Done for Day, which says only that the order is not working, and has the ClOrdID of a request that may have been applied.
 
-Test: `test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected`, for a close, a roll and a cancel by the desk.
-`test_order_that_the_desk_canceled_is_not_reported_as_expired` and `test_applied_replace_whose_answer_is_lost_is_not_refused` are expected failures.
+The exact outcome is in the order record, but the trading adapter has no operator's token and needs no admin node. An engine cannot know which answers were lost, so it would have to keep every closed order of the day.
 
-Cost: An order that reached no engine is Done for Day instead of Rejected if a later one did, if its day has passed, or if an earlier schema stored it without a generation.
+Test: `test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected`, `test_order_that_the_desk_canceled_is_not_reported_as_expired` and
+`test_applied_replace_whose_answer_is_lost_is_not_refused`.
+
+Cost: An order that expires while its session is disconnected is Done for Day instead of Expired. So is one that reached no engine, if a later one did or its day has passed.

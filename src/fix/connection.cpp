@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kLogonTimeout = 8s;  // Below QuickFIX's default LogonTimeout of 10 s.
 constexpr Duration kHoldTimeout = 5s;
+constexpr Duration kDatingTimeout = 2s;
 constexpr Duration kDrainTimeout = 30s;
 constexpr Duration kOutputStallTimeout = 2s;  // Of a closed connection.
 constexpr std::ptrdiff_t kMaxInputSize = 16 << 20;
@@ -192,7 +193,9 @@ void Connection::on_adapter_pause() {
 /// Requests keep their order, so a cancel also ends the wait of those before it.
 bool Connection::must_hold_requests() const {
   const AccountSet& accounts = session_->get_accounts();
-  if (accounts.has_mass_cancel()) {
+  if (accounts.has_mass_cancel() ||
+      (context_.now.monotonic < dating_deadline_.value_or(MonotonicTime::max()) &&
+       needs_clock_sample())) {
     return true;
   }
   if (!accounts.is_current()) {
@@ -229,7 +232,11 @@ void Connection::serve_client(SessionEngine& engine) {
   }
   process_reports(engine);
   process_input(engine);
-  if (session_->needs_test_request()) {
+  const bool is_dating = needs_clock_sample();
+  dating_deadline_ =
+      is_dating ? std::optional{dating_deadline_.value_or(context_.now.monotonic + kDatingTimeout)}
+                : std::nullopt;
+  if (session_->needs_test_request() || (is_dating && !engine.has_outstanding_test_request())) {
     engine.request_test_request();
   }
   engine.on_poll();

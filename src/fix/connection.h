@@ -96,6 +96,9 @@ class Connection {
   [[nodiscard]] bool must_unblock_recovery(const SessionEngine& engine) const;
   [[nodiscard]] bool can_process_message(const SessionEngine& engine) const;
   [[nodiscard]] bool must_hold_requests() const;
+  [[nodiscard]] bool needs_clock_sample() const {
+    return !input_.is_empty() && session_->needs_clock_sample(input_.get_first_message());
+  }
   /// Of one round. A slice has capacity for two reports of each request.
   [[nodiscard]] int get_max_message_count() const { return context_.slice_size / 2; }
 
@@ -119,6 +122,8 @@ class Connection {
   MonotonicTime logon_deadline_;
   MonotonicTime recovery_deadline_;  // Until this, requests wait for a recovery.
   MonotonicTime backlog_deadline_;   // Until this, requests wait for outstanding reports.
+  /// Until this, a request waits for the Heartbeat that dates it. Unset while none needs one.
+  std::optional<MonotonicTime> dating_deadline_;
   MonotonicTime drain_deadline_;
   MonotonicTime last_output_time_;  // When the client last accepted bytes.
   MonotonicTime socket_empty_time_;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "fix/logon.h"
-
 namespace kestrel::fix {
 namespace {
 
@@ -39,14 +37,16 @@ void DayConfirmer::follow_account(const LoginStore& store, const OrderTracker& t
   apply_logon_answer();
 }
 
-void DayConfirmer::on_logon(bool is_reset) {
+void DayConfirmer::on_logon(const Logon& logon) {
+  record_sending_time(logon.sending_time);
   const bool is_within_session = std::exchange(has_logon_, true);
   if (!is_within_session) {
     min_sending_time_ = now_.monotonic;
   }
-  if (!is_reset) {
+  if (!logon.is_reset) {
     return;
   }
+  clock_sample_.reset();
   confirmation_ = {is_within_session ? confirmation_.day : TradingDay{}};
   if (first_number_after_logon_) {
     first_number_after_logon_ = 0;
@@ -87,8 +87,71 @@ void DayConfirmer::on_test_request_answered(int answer_number) {
   }
 }
 
+void DayConfirmer::on_test_answer_seen(const Message& heartbeat) {
+  const std::string& text = heartbeat.at(Tag::kSendingTime);
+  const Duration resolution = text.find('.') == std::string::npos ? Duration{1s} : 1ms;
+  clock_sample_ = {get_number(heartbeat, Tag::kMsgSeqNum),
+                   parse_timestamp(text).time_since_epoch() + resolution -
+                       test_request_time_.time_since_epoch()};
+}
+
+void DayConfirmer::on_tracker_slice() {
+  apply_logon_answer();
+  update_offsets();
+}
+
+void DayConfirmer::record_sending_time(WallTime time) {
+  const std::int64_t offset =
+      std::chrono::floor<std::chrono::milliseconds>(time - now_.wall).count();
+  unstored_milliseconds_ = std::max(unstored_milliseconds_.value_or(offset), offset);
+  update_offsets();
+}
+
+void DayConfirmer::update_offsets() {
+  if (!tracker_->has_reconciled()) {
+    return;
+  }
+  if (offsets_.day_index != own_store_.get_day_index()) {
+    offsets_ = {.day_index = own_store_.get_day_index(),
+                .previous_day_milliseconds = offsets_.day_milliseconds};
+  }
+  if (const auto offset = std::exchange(unstored_milliseconds_, std::nullopt)) {
+    offsets_.day_milliseconds = std::max(offsets_.day_milliseconds, *offset);
+  }
+}
+
+std::optional<Duration> DayConfirmer::find_previous_day_offset() const {
+  if (offsets_.previous_day_milliseconds == ClientClockOffsets::kUnknown) {
+    return std::nullopt;
+  }
+  return std::min<Duration>(offsets_.previous_day_milliseconds * 1ms, kMaxClockSkew);
+}
+
+// The client's clock may have stepped. The request lies between the previous day's offset and the
+// sample, so the higher one covers a step. A higher offset than the sample's shows a further step.
+bool DayConfirmer::follows_day_start(const Message& request, int number) const {
+  const std::optional<Duration> previous_offset = find_previous_day_offset();
+  if (!previous_offset || !clock_sample_ || clock_sample_->number < number) {
+    return false;
+  }
+  const Duration offset =
+      clock_sample_->max_offset + now_.monotonic.time_since_epoch() - now_.wall.time_since_epoch();
+  return offsets_.day_milliseconds * 1ms <= offset &&
+         find_first_sending_time(request) >
+             get_day_start_time() + std::max(offset, *previous_offset);
+}
+
+bool DayConfirmer::lacks_clock_sample(int number) const {
+  const bool is_confirmed_number =
+      number >= confirmation_.first_number &&
+      is_confirmed({store_->get_trading_day(), store_->get_generation()});
+  return tracker_->is_current() && !is_confirmed_number && find_previous_day_offset() &&
+         (!clock_sample_ || clock_sample_->number < number);
+}
+
 void DayConfirmer::on_message(const Message& message) {
   const WallTime time = parse_timestamp(message.at(Tag::kSendingTime));
+  record_sending_time(time);
   const Duration offset = time.time_since_epoch() - min_sending_time_.time_since_epoch();
   const ClientClock previous = client_clock_.value_or(ClientClock{time, offset});
   client_clock_ = {std::min(previous.first_time, time), std::min(previous.max_offset, offset)};
@@ -104,10 +167,15 @@ bool DayConfirmer::is_stale_resend(const Message& request, WallTime arrival_time
   }
   // Its own delay makes a resend look younger. Each of these times follows the close regardless.
   const MonotonicTime open_time = now_.monotonic - (now_.wall - start_time);
+  const WallTime client_open_time{open_time.time_since_epoch() + client_clock_->max_offset};
+  // After a backward step, the request may have the earlier clock's time. Whole seconds are no
+  // step.
+  if (const auto offset = find_previous_day_offset();
+      offset && start_time + *offset > client_open_time + 1s) {
+    return find_first_sending_time(request) < start_time + *offset;
+  }
   return find_first_sending_time(request) <
-         std::min({client_clock_->first_time,
-                   WallTime{open_time.time_since_epoch() + client_clock_->max_offset},
-                   start_time + kMaxClockSkew});
+         std::min({client_clock_->first_time, client_open_time, start_time + kMaxClockSkew});
 }
 
 bool DayConfirmer::needs_test_request() const {
@@ -130,14 +198,15 @@ std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& reque
       return is_of_next_day ? confirmation_.day.number : today.number;
     }
     if (has_own_confirmation_) {
-      return std::nullopt;
+      return follows_day_start(request, number) ? std::optional{today.number} : std::nullopt;
     }
   }
   // Until the first recovery ends, a request can only reduce orders. Day 1 has no start time.
   const bool follows_logon_answer =
       first_number_after_logon_ && number >= *first_number_after_logon_;
   if (follows_logon_answer || start_time == WallTime{} ||
-      find_first_sending_time(request) > start_time + kMaxClockSkew) {
+      find_first_sending_time(request) > start_time + kMaxClockSkew ||
+      follows_day_start(request, number)) {
     return today.number;
   }
   return std::nullopt;

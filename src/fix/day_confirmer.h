@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "fix/logon.h"
 #include "fix/order_tracker.h"
 
 namespace kestrel::fix {
@@ -22,6 +23,8 @@ class DayConfirmer {
   /// `now` refers to the caller's current time.
   DayConfirmer(LoginStore& store, const OrderTracker& tracker, const ClockReading& now)
       : confirmation_{store.get_day_confirmation()},
+        offsets_{store.get_client_clock_offsets()},
+        own_store_{store},
         store_{&store},
         tracker_{&tracker},
         now_{now} {}
@@ -32,17 +35,22 @@ class DayConfirmer {
   [[nodiscard]] bool is_current() const { return tracker_->is_current(); }
 
   /// Takes each Logon, also a reset within the session.
-  void on_logon(bool is_reset);
+  void on_logon(const Logon& logon);
   /// No message from the MsgSeqNum `first_number` on has arrived before the first Logon's answer.
   void on_early_input_end(int first_number);
   void on_test_request_sent();
   void on_test_request_answered(int answer_number);
+  /// Takes the answer to the newest TestRequest as soon as it arrives, also out of sequence.
+  void on_test_answer_seen(const Message& heartbeat);
   /// Takes each request and Heartbeat in sequence, before it is judged.
   void on_message(const Message& message);
   /// Must follow each slice of the tracker.
-  void on_tracker_slice() { apply_logon_answer(); }
+  void on_tracker_slice();
 
   [[nodiscard]] bool needs_test_request() const;
+  /// Returns whether only timestamps can date the message with the MsgSeqNum `number`, and no later
+  /// answer to a TestRequest has shown the client's clock.
+  [[nodiscard]] bool lacks_clock_sample(int number) const;
   /// Returns whether `request` is a resend that may have been first sent before the last close.
   /// `arrival_time` is as in is_resend_from_before.
   [[nodiscard]] bool is_stale_resend(const Message& request, WallTime arrival_time) const;
@@ -57,6 +65,19 @@ class DayConfirmer {
     Duration max_offset{};  // From the adapter's monotonic clock.
   };
 
+  /// The client's clock when it answered a TestRequest.
+  struct ClockSample {
+    int number = 0;         // The answer's MsgSeqNum.
+    Duration max_offset{};  // From the adapter's monotonic clock.
+  };
+
+  void record_sending_time(WallTime time);
+  void update_offsets();
+  /// Returns the highest offset from the adapter's wall clock that the client's clock showed on the
+  /// login's previous day.
+  [[nodiscard]] std::optional<Duration> find_previous_day_offset() const;
+  /// Returns whether a later sample shows that `request` was first sent after the day's start.
+  [[nodiscard]] bool follows_day_start(const Message& request, int number) const;
   [[nodiscard]] WallTime get_day_start_time() const { return tracker_->get_day_start_time(now_); }
   void apply_logon_answer();
   /// Returns the day that is open or next to open. Requires a current tracker.
@@ -64,6 +85,8 @@ class DayConfirmer {
   [[nodiscard]] bool is_confirmed(TradingDay day) const;
 
   DayConfirmation& confirmation_;
+  ClientClockOffsets& offsets_;
+  const LoginStore& own_store_;  // It has the two members above.
   const LoginStore* store_;
   const OrderTracker* tracker_;
   const ClockReading& now_;
@@ -72,6 +95,8 @@ class DayConfirmer {
   MonotonicTime test_request_time_;
   MonotonicTime min_sending_time_;  // Of the client's next message: it has read what was sent then.
   std::optional<ClientClock> client_clock_;
+  std::optional<ClockSample> clock_sample_;
+  std::optional<std::int64_t> unstored_milliseconds_;  // An offset whose day is not yet known.
   bool has_logon_ = false;
   bool has_own_confirmation_ = false;  // The stored one is not merely of an earlier connection.
 };

@@ -4,7 +4,7 @@
 
 #include "client/execution_attribution.h"
 #include "core/password.h"
-#include "fix/order.h"
+#include "fix/login_store.h"
 #include "fix/session_store.h"
 
 namespace kestrel::fix {
@@ -42,6 +42,11 @@ bool may_have_foreign_rows(Database& database, const std::string& username,
 }
 
 void delete_login_rows(Database& database, const std::string& username) {
+  // An OrderID is the username and a UserRefNum, so their series continues.
+  if (const OrderId order_id = StoredLogin::load_rows(database, username).next_order_id;
+      order_id < kMaxRestartedOrderId) {
+    database.execute_statement("REPLACE INTO deleted_logins VALUES (?, ?)", username, order_id);
+  }
   // An account's rows have the username "USERNAME ID".
   for (const char* sql :
        {"DELETE FROM logins WHERE username >= ?1 AND username < ?1 || '!'",

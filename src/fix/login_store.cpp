@@ -70,9 +70,13 @@ StoredLogin StoredLogin::load_rows(Database& database, const std::string& userna
       "SELECT substr(username, length(?1) + 1), account_id, next_order_id FROM logins "
       "WHERE username >= ?1 AND username < ?1 || '!'",
       read_row, username);
-  database.query_rows("SELECT order_id FROM min_order_id", [&](SQLite::Statement& row) {
-    login.next_order_id = std::max(login.next_order_id, OrderId{row.getColumn(0).getUInt()});
-  });
+  database.query_rows(
+      "SELECT order_id FROM min_order_id UNION ALL "
+      "SELECT next_order_id FROM deleted_logins WHERE username = ?",
+      [&](SQLite::Statement& row) {
+        login.next_order_id = std::max(login.next_order_id, OrderId{row.getColumn(0).getUInt()});
+      },
+      username);
   return login;
 }
 
@@ -121,6 +125,13 @@ LoginStore::LoginStore(Database& database, std::string username, WallTime now, A
       "SELECT fields FROM deferred_messages WHERE username = ? AND queue = ?",
       [&](SQLite::Statement& row) { read_columns(row, state_.import_filters.emplace_back()); },
       row_name_, kImportFilterQueue);
+  database_.query_rows(
+      "SELECT day_index, day_offset, previous_day_offset FROM client_clocks WHERE username = ?",
+      [&](SQLite::Statement& row) {
+        auto& [day_index, offset, previous_offset] = state_.clock_offsets;
+        read_columns(row, day_index, offset, previous_offset);
+      },
+      row_name_);
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
   state_.last_serial_number =
       std::max<std::uint64_t>(state_.last_serial_number, now.time_since_epoch() / 1us);
@@ -142,6 +153,11 @@ void LoginStore::save_state() {
     for (const Message& filter : state_.import_filters) {
       push_message(kImportFilterQueue, filter, 0);
     }
+  }
+  if (state_.clock_offsets != saved_state_.clock_offsets) {
+    const auto& [day_index, offset, previous_offset] = state_.clock_offsets;
+    database_.execute_statement("REPLACE INTO client_clocks VALUES (?, ?, ?, ?)", row_name_,
+                                day_index, offset, previous_offset);
   }
   saved_state_ = state_;
   const auto& cursor = state_.execution_cursor;

@@ -48,6 +48,18 @@ struct DayConfirmation {
   bool operator==(const DayConfirmation&) const = default;
 };
 
+/// The most by which a client's SendingTimes have been ahead of the adapter's clock, on the login's
+/// day `day_index` and on its previous one. A delay only lowers them.
+struct ClientClockOffsets {
+  static constexpr std::int64_t kUnknown = INT32_MIN;
+
+  std::int64_t day_index = 0;
+  std::int64_t day_milliseconds = kUnknown;
+  std::int64_t previous_day_milliseconds = kUnknown;
+
+  bool operator==(const ClientClockOffsets&) const = default;
+};
+
 /// A request that a connection leaves to the login's next one.
 struct DeferredRequest {
   Message fields;
@@ -182,6 +194,7 @@ class LoginStore {
   [[nodiscard]] const AccountScope& get_scope() const { return scope_; }
   // save_state stores changes to the following.
   [[nodiscard]] DayConfirmation& get_day_confirmation() { return state_.day_confirmation; }
+  [[nodiscard]] ClientClockOffsets& get_client_clock_offsets() { return state_.clock_offsets; }
   /// Of the login's newest gateway session, whether or not its recovery has ended.
   [[nodiscard]] Epoch& get_granted_epoch() { return state_.granted_epoch; }
   /// No other client can have used the UserRefNum of a stored order through this epoch.
@@ -220,6 +233,7 @@ class LoginStore {
     bool has_cancel_on_disconnect = false;
     Epoch granted_epoch{};
     std::vector<Message> import_filters;
+    ClientClockOffsets clock_offsets;
 
     bool operator==(const State&) const = default;
   };

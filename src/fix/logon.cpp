@@ -95,7 +95,8 @@ Result<Logon> parse_logon(const InboundMessage& input, ClockReading now,
   Logon logon{.credentials = *credentials,
               .sequence_number = get_number(fields, Tag::kMsgSeqNum),
               .is_reset = get_field(fields, Tag::kResetSeqNumFlag) == "Y",
-              .heartbeat_interval = get_number(fields, Tag::kHeartBtInt) * 1s};
+              .heartbeat_interval = get_number(fields, Tag::kHeartBtInt) * 1s,
+              .sending_time = parse_timestamp(fields.at(Tag::kSendingTime))};
   if (session_credentials != nullptr && (*credentials != *session_credentials || !logon.is_reset)) {
     return make_error("a Logon within a session needs its credentials and ResetSeqNumFlag (141)");
   }

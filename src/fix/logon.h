@@ -31,6 +31,7 @@ struct Logon {
   bool is_reset = false;
   std::chrono::seconds heartbeat_interval{};
   std::optional<int> next_expected_number;
+  WallTime sending_time;
 };
 
 /// Validates a Logon, but not its credentials. For a Logon within a session, they must

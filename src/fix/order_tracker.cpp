@@ -345,12 +345,16 @@ void OrderTracker::reduce_order(Order& order, Quantity open_quantity, const std:
   send_report(make_restatement(order, text), event_time_);
 }
 
-void OrderTracker::close_order(Order& order, OrderStatus status, const std::string& text) {
+void OrderTracker::close_order(Order& order, OrderStatus status, const std::string& text,
+                               std::string request_id) {
   order.open_quantity = 0;
   order.status = status;
   Message fields{{Tag::kText, text}};
   if (status == OrderStatus::kCanceled && order.has_pending_cancel()) {
-    fields.emplace(Tag::kClOrdId, std::exchange(order.cancel_client_order_id, {}));
+    request_id = std::exchange(order.cancel_client_order_id, {});
+  }
+  if (!request_id.empty()) {
+    fields.emplace(Tag::kClOrdId, std::move(request_id));
     fields.emplace(Tag::kOrigClOrdId, order.terms.client_order_id);
   }
   // Canceled, Expired and DoneForDay have the same value in both enumerations.

@@ -197,7 +197,10 @@ class OrderTracker final : public ClientListener {
   /// `is_requested` means that a Cancel of this adapter has caused the change.
   void reduce_order(Order& order, Quantity open_quantity, const std::string& text,
                     bool is_requested);
-  void close_order(Order& order, OrderStatus status, const std::string& text);
+  /// The report answers the request with the ClOrdID `request_id`. Canceled answers a pending
+  /// cancel.
+  void close_order(Order& order, OrderStatus status, const std::string& text,
+                   std::string request_id = {});
   void reject_order(Order& order, const OrderRejection& rejection);
   void reject_pending_request(Order& order, const CancelRejection& rejection);
   /// Answers the pending request of `order` if its outcome is known, or else repeats its Cancel.
@@ -223,8 +226,14 @@ class OrderTracker final : public ClientListener {
   void reconcile_order(Order& order, Reconciliation& reconciliation);
   void reconcile_open_order(Order& order, const RestatedOrder& restated);
   void reconcile_closed_order(Order& order, const Reconciliation& reconciliation);
-  /// For an unanswered order that is not restated. Returns false if that is unknown.
-  [[nodiscard]] bool has_reached_no_engine(const Order& order,
+  /// Reports Done for Day, which says only that the order is not working.
+  void end_unobserved_order(Order& order, const std::string& text,
+                            const Reconciliation& reconciliation);
+  /// For an order that is not restated. Returns false if it has no pending request.
+  [[nodiscard]] bool may_have_applied_request(const Order& order,
+                                              const Reconciliation& reconciliation) const;
+  /// For an unanswered `order_id` of such an order. Returns false if that is unknown.
+  [[nodiscard]] bool has_reached_no_engine(const Order& order, OrderId order_id,
                                            const Reconciliation& reconciliation) const;
   [[nodiscard]] CancelState find_cancel_state(const Order& order);
   void import_order(const RestatedOrder& restated, Reconciliation& reconciliation);

@@ -410,36 +410,55 @@ void OrderTracker::reconcile_open_order(Order& order, const RestatedOrder& resta
   }
 }
 
+// A gateway restates no closed order. So Expired is never reported here: the desk, a halt or
+// another client may have canceled the order before its day ended.
 void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& reconciliation) {
+  const CancelState state = find_cancel_state(order);
+  const bool may_have_expired = has_day_ended(order) || reconciliation.end_marker.is_market_closing;
   if (reconciliation.is_history_unavailable) {
-    close_order(order, OrderStatus::kDoneForDay, kHistoryUnavailable);  // It may have executed.
+    end_unobserved_order(order, kHistoryUnavailable, reconciliation);  // It may have executed.
   } else if (order.has_ambiguous_execution) {
-    close_order(order, OrderStatus::kDoneForDay, kOutcomeUnknown);
-  } else if (order.status == OrderStatus::kPendingNew) {
-    if (has_reached_no_engine(order, reconciliation)) {
-      reject_order(order, {OrderRejectCode::kOther, kNotLive});
-    } else {
-      close_order(order, OrderStatus::kDoneForDay, kNotLive);  // It may have been in the book.
-    }
-  } else if (const CancelState state = find_cancel_state(order);
-             has_day_ended(order) && state != CancelState::kConfirmed) {
-    const bool may_be_canceled =
-        state == CancelState::kUnknown || store_.has_cancel_on_disconnect();
-    close_order(order, may_be_canceled ? OrderStatus::kDoneForDay : OrderStatus::kExpired,
-                kNotLive);
+    end_unobserved_order(order, kOutcomeUnknown, reconciliation);
+  } else if (order.status == OrderStatus::kPendingNew &&
+             has_reached_no_engine(order, order.terms.order_id, reconciliation)) {
+    reject_order(order, {OrderRejectCode::kOther, kNotLive});
+  } else if (order.status == OrderStatus::kPendingNew ||
+             (may_have_expired && state != CancelState::kConfirmed)) {
+    end_unobserved_order(order, kNotLive, reconciliation);
   } else if (state != CancelState::kIneffective && order.has_pending_reduction() &&
              order.executed_quantity >= order.new_terms.quantity) {
     confirm_replace(order, 0, order.new_terms.get_request_time());
+  } else if (order.has_pending_replace() && may_have_applied_request(order, reconciliation)) {
+    end_unobserved_order(order, kNotLive, reconciliation);
   } else {
     close_order(order, OrderStatus::kCanceled, kNotLive);
   }
 }
 
+// An OrderCancelReject would deny a request that may have been applied, so this report answers it.
+void OrderTracker::end_unobserved_order(Order& order, const std::string& text,
+                                        const Reconciliation& reconciliation) {
+  std::string request_id;
+  if (may_have_applied_request(order, reconciliation)) {
+    request_id = order.has_pending_cancel() ? std::exchange(order.cancel_client_order_id, {})
+                                            : std::exchange(order.new_terms, {}).client_order_id;
+  }
+  close_order(order, OrderStatus::kDoneForDay, text, request_id);
+}
+
+bool OrderTracker::may_have_applied_request(const Order& order,
+                                            const Reconciliation& reconciliation) const {
+  if (order.has_pending_cancel() || order.has_pending_reduction()) {
+    return !unsent_cancel_ids_.contains(order.terms.order_id);
+  }
+  return order.has_pending_replace() &&
+         !has_reached_no_engine(order, order.new_terms.order_id, reconciliation);
+}
+
 // A day uses each UserRefNum once, and the end marker counts only its own day and generation.
-bool OrderTracker::has_reached_no_engine(const Order& order,
+bool OrderTracker::has_reached_no_engine(const Order& order, OrderId order_id,
                                          const Reconciliation& reconciliation) const {
   const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
-  const OrderId order_id = order.terms.order_id;
   return order.generation == store_.get_generation() && order.trading_day == marker.trading_day &&
          (order_id >= marker.next_order_id || reconciliation.open_orders.contains(order_id) ||
           reconciliation.unknown_executions.contains(order_id));

@@ -61,6 +61,22 @@ void Session::on_recovery_timeout() {
   }
 }
 
+bool Session::needs_clock_sample(const InboundMessage& input) const {
+  using namespace message_type;
+  const int number = engine_->get_next_inbound_number();
+  if (!day_confirmer_->lacks_clock_sample(number)) {
+    return false;
+  }
+  const auto [request, error] = decode_message(input);
+  const std::string type = get_field(request, Tag::kMsgType);
+  const WallTime now = context_.adapter.now.wall;
+  return error.text.empty() && get_number(request, Tag::kMsgSeqNum) == number &&
+         (type == kNewOrderSingle || type == kOrderCancelReplaceRequest ||
+          type == kOrderMassCancelRequest) &&
+         !day_confirmer_->is_stale_resend(request, now) &&
+         !day_confirmer_->find_request_day(request, now);
+}
+
 bool Session::has_pending_cancels() {
   return client_.has_pending_reductions() || accounts_.has_unsent_cancels();
 }

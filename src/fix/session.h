@@ -55,6 +55,9 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   [[nodiscard]] bool is_ready() const { return accounts_.is_ready(); }
   [[nodiscard]] const AccountSet& get_accounts() const { return accounts_; }
   [[nodiscard]] bool needs_test_request() const { return day_confirmer_->needs_test_request(); }
+  /// Returns whether `input` is next in sequence and would be stale, but the answer to a
+  /// TestRequest may show that it is of today. Requires an engine.
+  [[nodiscard]] bool needs_clock_sample(const InboundMessage& input) const;
   [[nodiscard]] bool has_pending_work() const { return accounts_.has_pending_work(); }
   /// Returns whether a cancel or reduction may have yet to take effect at its engine.
   [[nodiscard]] bool has_pending_cancels();
@@ -69,10 +72,13 @@ class Session final : SessionListener, ClientTransport, ClientTap {
 
  private:
   void on_fix_request(const Message& request, WallTime arrival_time) override;
-  void on_fix_logon(const Logon& logon) override { day_confirmer_->on_logon(logon.is_reset); }
+  void on_fix_logon(const Logon& logon) override { day_confirmer_->on_logon(logon); }
   void on_test_request_sent() override { day_confirmer_->on_test_request_sent(); }
   void on_test_request_answered(int answer_number) override {
     day_confirmer_->on_test_request_answered(answer_number);
+  }
+  void on_test_answer_seen(const Message& heartbeat) override {
+    day_confirmer_->on_test_answer_seen(heartbeat);
   }
   void on_heartbeat(const Message& heartbeat) override { day_confirmer_->on_message(heartbeat); }
 

@@ -108,6 +108,18 @@ void SessionEngine::update_acceptance(const std::string& type) {
   }
 }
 
+void SessionEngine::report_test_answer(const Message& fields, const InboundMessage& input) {
+  if (!test_request_ || get_field(fields, Tag::kMsgType) != message_type::kHeartbeat ||
+      get_field(fields, Tag::kTestReqId) != test_request_->id) {
+    return;
+  }
+  if (const DecodedMessage decoded = decode_message(input);
+      decoded.error.text.empty() &&
+      has_accurate_sending_time(decoded.fields, input, context_.now)) {
+    listener_.on_test_answer_seen(decoded.fields);
+  }
+}
+
 void SessionEngine::on_message(const InboundMessage& input) {
   using namespace message_type;
   const DecodedMessage decoded = decode_message(input);
@@ -122,6 +134,7 @@ void SessionEngine::on_message(const InboundMessage& input) {
       type == kLogout || type == kResendRequest ||
       (type == kSequenceReset && get_field(message, Tag::kGapFillFlag) != "Y");
   update_acceptance(type);
+  report_test_answer(message, input);
   if (state_ == State::kLoggingOut && (type == kLogon || !is_session_message(input.text))) {
     end_session("the client has sent a request after its Logout");
   } else if (get_field(message, Tag::kBeginString) != kBeginString) {
@@ -304,6 +317,7 @@ void SessionEngine::on_held_message(InboundMessage& input) {
   const std::string type = get_field(message, Tag::kMsgType);
   const std::string test_request_id = get_field(message, Tag::kTestReqId);
   update_acceptance(type);
+  report_test_answer(message, input);
   if (type == message_type::kTestRequest && !test_request_id.empty() &&
       !std::exchange(input.is_answered, true)) {
     send_heartbeat(test_request_id);

@@ -27,6 +27,8 @@ class SessionListener {
   /// The Heartbeat with the MsgSeqNum `answer_number` has answered the newest TestRequest. This is
   /// called in sequence with on_fix_request.
   virtual void on_test_request_answered(int /*answer_number*/) {}
+  /// That Heartbeat has arrived, and may have to wait for earlier messages. This can be repeated.
+  virtual void on_test_answer_seen(const Message& /*heartbeat*/) {}
   /// Receives each Heartbeat in sequence, after the above.
   virtual void on_heartbeat(const Message& /*heartbeat*/) {}
 };
@@ -58,6 +60,7 @@ class SessionEngine {
   void accept_logon(const Logon& logon);
   void release_held_reports() { store_.release_held_reports(); }
   [[nodiscard]] int get_next_outbound_number() const { return store_.get_next_outbound_number(); }
+  [[nodiscard]] int get_next_inbound_number() const { return store_.get_next_inbound_number(); }
   /// Requires that no resend is in progress, and that the state is not kEnded.
   void on_message(const InboundMessage& input);
   /// Call after on_message. Moves out a message that arrived ahead of a gap and is now next in
@@ -76,6 +79,8 @@ class SessionEngine {
   /// A TestRequest will be sent after this call. At most one is outstanding, and the engine
   /// replaces one whose answer may never come.
   void request_test_request() { is_test_request_due_ = true; }
+
+  [[nodiscard]] bool has_outstanding_test_request() const { return test_request_.has_value(); }
 
   /// See MessageSender::send_report.
   void send_report(const Message& report);
@@ -115,6 +120,8 @@ class SessionEngine {
   [[nodiscard]] Duration get_silence_limit() const { return heartbeat_interval_ * 6 / 5; }
   void set_state(State state);
   void end_session(const std::string& reason);
+  /// Calls SessionListener::on_test_answer_seen if `input`, which has `fields`, is such an answer.
+  void report_test_answer(const Message& fields, const InboundMessage& input);
   void update_acceptance(const std::string& type);
   /// Returns whether to process `message`, which is not ahead of a gap unless it `is_immediate`.
   [[nodiscard]] bool check_message(const DecodedMessage& message, const InboundMessage& input,

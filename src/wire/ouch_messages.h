@@ -103,6 +103,7 @@ enum class OptionTag : std::uint8_t {
   kCurrentDay = 111,
   kCancelOnDisconnect = 112,
   kAuctionBuy = 113,
+  kMarketClosing = 114,
   kSymbol = 120,
   kExecutionTime = 121,
   kDayStartTime = 122,
@@ -406,6 +407,9 @@ struct AccountQueryResponse {
   // In the response to a position query, as of `stream_sequence`.
   std::optional<std::uint64_t> bought_quantity;
   std::optional<std::uint64_t> sold_quantity;
+  /// With `trading_day`: engines may have expired orders, although no System Event has ended the
+  /// day.
+  bool is_market_closing = false;
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

@@ -89,6 +89,7 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.trading_day; }) {
     visitor(OptionTag::kTradingDay, message.trading_day);
     visitor(OptionTag::kCancelOnDisconnect, message.has_cancel_on_disconnect);
+    visitor(OptionTag::kMarketClosing, message.is_market_closing);
     visitor(OptionTag::kDayStartTime, message.day_start_time);
     visitor(OptionTag::kDayStartSequence, message.day_start_sequence);
     visitor(OptionTag::kAccountId, message.account_id);

@@ -94,7 +94,7 @@ def test_mass_cancel_of_an_unknown_symbol_is_rejected_after_an_outage(fix_adapte
     log_on(fix_adapter, connection.next_number).expect_message(ClOrdID="typo", MassCancelResponse=0)
 
 
-def test_order_that_expires_before_its_cancel_is_sent_is_expired(fix_adapter, cluster, desk):
+def test_cancel_that_is_not_sent_before_the_order_expires_is_rejected(fix_adapter, cluster, desk):
     connection = log_on(fix_adapter)
     connection.enter_order("first")
     connection.enter_order("second", Price=95)
@@ -109,8 +109,8 @@ def test_order_that_expires_before_its_cancel_is_sent_is_expired(fix_adapter, cl
     connection.expect_message(MsgType="j")
     cluster.start_nodes()
     for original_id, request_id in [("first", "lower"), ("second", "cancel")]:
-        connection.expect_message(ExecType="C", ClOrdID=original_id)
-        connection.expect_message(MsgType=9, ClOrdID=request_id, OrdStatus="C")
+        connection.expect_message(ExecType=3, ClOrdID=original_id)
+        connection.expect_message(MsgType=9, ClOrdID=request_id, OrdStatus=3)
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])
@@ -139,8 +139,7 @@ def test_cancel_before_the_day_ends_is_reported_only_if_it_was_confirmed(fix_ada
     if is_confirmed:
         connection.expect_message(ExecType=4, ClOrdID="cancel")
     else:
-        connection.expect_message(ExecType=3, ClOrdID="order", LeavesQty=0)
-        connection.expect_message(MsgType=9, ClOrdID="cancel")
+        connection.expect_message(ExecType=3, ClOrdID="cancel", OrigClOrdID="order", LeavesQty=0)
 
 
 def test_order_that_a_disconnect_may_have_canceled_is_not_expired(fix_adapter, desk):
@@ -172,8 +171,6 @@ def test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected(fix_ada
     assert (report["OrdStatus"], report["Text"]) == ("3", "not_live_after_reconnect")
 
 
-@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
-                   strict=True, raises=pytest.fail.Exception)
 def test_order_that_the_desk_canceled_is_not_reported_as_expired(fix_adapter, desk):
     connection = log_on(fix_adapter)
     connection.enter_order("order")
@@ -182,15 +179,26 @@ def test_order_that_the_desk_canceled_is_not_reported_as_expired(fix_adapter, de
     desk.run_command("account cancel-orders 1")
     desk.end_day()
     fix_adapter.start_process()
-    report = log_on(fix_adapter, connection.next_number).skip_to_message(
-        Text="not_live_after_reconnect")
-    if report["OrdStatus"] == "C":
-        pytest.fail(f"a canceled order is reported as {report}")
+    log_on(fix_adapter, connection.next_number).expect_message(
+        ExecType=3, OrdStatus=3, ClOrdID="order", Text="not_live_after_reconnect")
 
 
-@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
-                   strict=True, raises=pytest.fail.Exception)
-def test_applied_replace_whose_answer_is_lost_is_not_refused(fix_adapter, cluster, desk):
+def test_order_that_expired_while_the_market_is_closing_is_not_reported_as_canceled(
+        fix_adapter, cluster, desk):
+    desk.apply_action("account set-engines 1 0")
+    desk.end_day()
+    desk.start_day()
+    connection = log_on(fix_adapter)
+    connection.enter_order("order")
+    connection.log_out()
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    desk.run_command(desk.format_day_command("end") + " --timeout=1", expected_exit_code=2)
+    initiator = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
+    initiator.expect_message(ExecType=3, ClOrdID="order")
+
+
+@pytest.mark.parametrize("command", ["day end --day-number 1", "account cancel-orders 1"])
+def test_applied_replace_whose_answer_is_lost_is_not_refused(fix_adapter, cluster, desk, command):
     connection = log_on(fix_adapter)
     connection.enter_order("order")
     connection.acknowledge_reports()
@@ -199,8 +207,9 @@ def test_applied_replace_whose_answer_is_lost_is_not_refused(fix_adapter, cluste
     wait_until(lambda: any(row["event"] == "replaced" for row in desk.export_orders()))
     fix_adapter.stop_process()
     cluster.gateways[0].set_fault_rules()
-    desk.end_day()
+    desk.apply_action(command)
     fix_adapter.start_process()
-    report = log_on(fix_adapter, connection.next_number).skip_to_message(ClOrdID="replace")
-    if report["MsgType"] == "9":
-        pytest.fail(f"an applied replace is answered with {report}")
+    initiator = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
+    initiator.expect_message(ExecType=3, ClOrdID="replace", OrigClOrdID="order")
+    initiator.send_message(make_status_request("replace"))
+    initiator.expect_message(ExecType="I", OrdStatus=3)

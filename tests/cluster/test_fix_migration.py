@@ -97,10 +97,9 @@ def test_stored_requests_in_flight_are_each_answered(fix_adapter):
     """The new cluster has none of the orders, as after a day roll."""
     restart_with_pending_requests(fix_adapter)
     connection = log_on(fix_adapter, next_number=10, MsgSeqNum=7)
-    connection.expect_message(ExecType="C", OrderID=2, ClOrdID="second", OrderQty=20)
-    connection.expect_message(MsgType=9, ClOrdID="third", OrigClOrdID="second")
-    connection.expect_message(ExecType=3, OrderID=3, ClOrdID="canceling")
-    connection.expect_message(MsgType=9, ClOrdID="cancel-2")
+    connection.expect_message(ExecType=3, OrderID=2, ClOrdID="third", OrigClOrdID="second",
+                              OrderQty=20)
+    connection.expect_message(ExecType=3, OrderID=3, ClOrdID="cancel-2", OrigClOrdID="canceling")
     connection.expect_message(ExecType=3, ClOrdID="unanswered")
     connection.send_message(make_status_request("first"))
     connection.expect_message(ExecType="I", OrderID=2)
@@ -125,7 +124,7 @@ def test_stored_order_does_not_get_an_execution_of_the_next_day(fix_adapter):
     seller.execute_order(10, side="S")
     connection = log_on(fix_adapter, next_number=10)
     connection.expect_message(Headline="unknown_execution")
-    connection.expect_message(ExecType="C", ClOrdID="second", CumQty=0)
+    connection.expect_message(ExecType=3, OrigClOrdID="second", CumQty=0)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -21,6 +21,8 @@ from support.session import SYMBOLS, open_session
 from support.waiting import sleep_until, wait_for_value, wait_until
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
+DATING_MARGIN_SECONDS = 2  # The adapter waits this long for the Heartbeat that dates a request.
+
 
 @pytest.fixture
 def cluster(fix_adapter):
@@ -125,7 +127,7 @@ def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
     roll_day(cluster, observer)
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(Headline="unknown_execution")
-    connection.expect_message(ExecType="C", ClOrdID="a", CumQty=0)
+    connection.expect_message(ExecType=3, ClOrdID="a", CumQty=0)
 
 
 def test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown(fix_adapter, cluster):
@@ -236,6 +238,7 @@ def test_answer_to_a_test_request_from_before_the_close_confirms_no_later_day(fi
                 for message in (connection.receive_message() for _ in range(2))}
     check_fields(messages["8"], dict(OrdRejReason=8))
     connection.answer_test_request(messages["1"])
+    connection.is_answering = True
     connection.enter_order("a")
 
 
@@ -325,13 +328,13 @@ def test_quickfix_initiator_trades_across_a_roll(fix_adapter, cluster):
     roll_day(cluster, open_session(cluster, 3))
     initiator = fix_adapter.start_initiator().wait_for_logon()
     initiator.send_order("c")
-    initiator.expect_message(ExecType="C", ClOrdID="b")
+    initiator.expect_message(ExecType=3, ClOrdID="b")
     initiator.expect_message(ExecType=0, ClOrdID="c")
 
 
 @pytest.mark.parametrize("is_day_confirmed", [False, True])
-def test_resent_order_from_shortly_after_the_open_needs_a_confirmed_day(fix_adapter, cluster,
-                                                                        is_day_confirmed):
+def test_resent_order_from_shortly_after_the_open_is_accepted(fix_adapter, cluster,
+                                                              is_day_confirmed):
     """The initiator sends the order while the adapter is down, and resends it after its Logon."""
     initiator = fix_adapter.start_initiator().wait_for_logon()
     initiator.enter_order("a")
@@ -349,12 +352,12 @@ def test_resent_order_from_shortly_after_the_open_needs_a_confirmed_day(fix_adap
         wait_until(try_order)
         fix_adapter.stop_process()
     wait_until(lambda: initiator.event_counts["logout"] > 0)
-    wait_for_next_second()
+    sleep_until(time.monotonic() + DATING_MARGIN_SECONDS)
     initiator.send_order("resent")
     fix_adapter.start_process()
     while (report := initiator.receive_message())["ClOrdID"] != "resent":
         pass
-    check_fields(report, dict(ExecType=0) if is_day_confirmed else dict(OrdRejReason=8))
+    check_fields(report, dict(ExecType=0))
 
 
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):
@@ -544,7 +547,7 @@ def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, a
 
     cluster.run_command("backup", tmp_path / "backup")
     connection = log_on_with_new_login(1, 1)
-    connection.enter_order("secret")
+    order_id = connection.enter_order("secret")["OrderID"]
     restore_backup(fix_adapter, cluster, tmp_path / "backup")
     if not has_stored_owner:  # As after the upgrade from 0.4.0.
         fix_adapter.stop_process()
@@ -558,6 +561,7 @@ def test_reused_username_gets_no_stored_report(fix_adapter, cluster, tmp_path, a
     messages = []
     while (message := connection.receive_message()).get("ClOrdID") != "own":
         messages.append(message)
+    assert message["OrderID"] != order_id
     if "secret" in str(messages):
         pytest.fail(f"the new login gets the earlier one's order: {messages}")
     assert "history_unavailable" in str(messages)
@@ -722,11 +726,11 @@ def test_status_does_not_describe_another_order_of_the_previous_day(fix_adapter,
     connection.log_out()
     roll_day(cluster, open_session(cluster, 2))
     connection = log_on(fix_adapter, connection.next_number)
-    connection.expect_message(ExecType="C")
+    connection.expect_message(ExecType=3)
     connection.send_message(make_status_request("a", Symbol=SYMBOLS[1], Side=2))
     connection.expect_message(ExecType="I", OrdRejReason=5)
     connection.send_message(make_status_request("a"))
-    assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus="C")["Text"]
+    assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus=3)["Text"]
 
 
 def test_status_does_not_describe_a_rejection_of_the_previous_day(fix_adapter, cluster):
@@ -777,3 +781,33 @@ def test_logon_during_a_kill_keeps_the_generation_and_the_day(fix_adapter, clust
     connection.log_out()
     open_session(cluster, 2).execute_order(10, side="S")
     log_on(fix_adapter, connection.next_number).expect_message(ExecType="F", ClOrdID="b")
+
+
+@pytest.mark.parametrize("offset_seconds", [-100, 0, 100])
+def test_order_of_today_that_precedes_the_logon_answer_is_accepted(fix_adapter, cluster, desk,
+                                                                   offset_seconds):
+    def format_client_time():
+        return format_precise_time(offset_seconds)
+
+    connection = RawConnection(fix_adapter).send_logon(SendingTime=format_client_time())
+    connection.expect_message(MsgType="A")
+    connection.is_answering = False
+    connection.wait_until_recovered(SendingTime=format_client_time())
+    fix_adapter.stop_process()
+    fix_adapter.start_process()
+    first_time = format_client_time()
+    desk.end_day()
+    desk.start_day()
+    sleep_until(time.monotonic() + DATING_MARGIN_SECONDS)
+    connection = RawConnection(fix_adapter)
+    connection.is_answering = False
+    logon = dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=connection.username,
+                 Password=connection.password, ResetSeqNumFlag="Y", SendingTime=first_time)
+    connection.socket.sendall(b"".join(map(connection.encode_message, [
+        logon, make_order("yesterday", SendingTime=first_time),
+        make_order("today", SendingTime=format_client_time())])))
+    test_request = connection.skip_to_message(MsgType=1)
+    connection.send_message(dict(MsgType=0, TestReqID=test_request["TestReqID"],
+                                 SendingTime=format_client_time()))
+    check_fields(connection.skip_to_message(ClOrdID="yesterday"), dict(OrdRejReason=8))
+    check_fields(connection.skip_to_message(ClOrdID="today"), dict(ExecType=0))

@@ -391,6 +391,8 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   }
   if (request.is_restated || request.is_balance_query || request.position_symbol) {
     response.trading_day = context_.day.get_number();
+    const PhaseRules rules = context_.day.get_rules();
+    response.is_market_closing = rules.has_open_orders && !rules.accepts_orders;
     response.day_start_time = context_.day.get_start_time(context_.now).time_since_epoch().count();
   }
   if (request.is_balance_query) {

@@ -1,6 +1,5 @@
 #include "fix/day_confirmer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -27,7 +26,7 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
   void log_on(int last_early_number, bool is_reset = false) {
     confirmer_.emplace(store_, tracker_.emplace(store_, now_, static_cast<Output&>(*this)), clock_);
     start_gateway_session();
-    confirmer_->on_logon(is_reset);
+    confirmer_->on_logon({.is_reset = is_reset, .sending_time = now_ + client_clock_offset_});
     confirmer_->on_early_input_end(last_early_number + 1);
   }
 
@@ -94,6 +93,7 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
   ClockReading clock_{.wall = day_start_time_ + 1s};
   WallTime& now_ = clock_.wall;
   Duration gateway_clock_offset_{};
+  Duration client_clock_offset_{};
   std::uint32_t day_number_ = 2;
   std::uint8_t generation_ = 0;
   LoginStore store_{*database_, "U1", now_};
@@ -121,23 +121,50 @@ TEST_F(DayConfirmerTest, UnconfirmedRequestMustFollowTheOpenByTheClockSkew) {
   EXPECT_EQ(find_day(5, {{Tag::kPossDupFlag, "Y"}, {Tag::kOrigSendingTime, later_time}}), 2);
 }
 
-TEST_F(DayConfirmerTest, KnownBugOrderOfTodayBehindItsLogonIsNotStale) {
+TEST_F(DayConfirmerTest, LaterTestAnswerDatesAnUnconfirmedRequestDespiteAnOffsetOrAStep) {
   log_on(2);
   finish_recovery();
-  const bool is_stale = find_day(2) == kStale;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+  EXPECT_FALSE(confirmer_->lacks_clock_sample(2)) << "no earlier day has shown the client's clock";
+  for (const Duration offset : {0s, 0s, 100s, 100s, -100s, -100s}) {
+    const Duration old_offset = std::exchange(client_clock_offset_, offset);
+    const auto find_day_at = [&](WallTime time) {
+      return find_day(2, {{Tag::kSendingTime, format_timestamp(time)}});
+    };
+    ++day_number_;
+    day_start_time_ = now_ + 1s;
+    advance_time(2s);
+    log_on(3, /*is_reset=*/true);
+    finish_recovery();
+    EXPECT_TRUE(confirmer_->lacks_clock_sample(2));
+    confirmer_->on_test_request_sent();
+    advance_time(10ms);
+    confirmer_->on_test_answer_seen(
+        {{Tag::kMsgSeqNum, "4"}, {Tag::kSendingTime, format_timestamp(now_ + offset)}});
+    EXPECT_FALSE(confirmer_->lacks_clock_sample(2));
+    const WallTime start_time = day_start_time_ + std::max(offset, old_offset);
+    EXPECT_EQ(find_day_at(start_time - 1ms), kStale) << "day: " << day_number_;
+    EXPECT_EQ(find_day_at(start_time + 20ms), day_number_);
+  }
 }
 
-TEST_F(DayConfirmerTest, KnownBugResendOfYesterdayIsStaleAfterAStepOfTheClientsClock) {
+TEST_F(DayConfirmerTest, ResendOfYesterdayIsStaleAfterAStepOfTheClientsClock) {
   log_on(1);
   finish_recovery();
-  const WallTime first_time = now_ - 60s;  // Before the close.
-  const WallTime stepped_time = now_ - 60s;
-  const bool is_stale =
-      find_day(2, {{Tag::kPossDupFlag, "Y"},
-                   {Tag::kSendingTime, format_timestamp(stepped_time)},
-                   {Tag::kOrigSendingTime, format_timestamp(first_time)}}) == kStale;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
+  const std::string first_time = format_timestamp(now_);
+  advance_time(1s);
+  close_market();
+  advance_time(1s);
+  open_market();
+  advance_time(1s);
+  client_clock_offset_ = -60s;
+  log_on(1, /*is_reset=*/true);
+  finish_recovery();
+  const std::string stepped_time = format_timestamp(now_ + client_clock_offset_);
+  const Message resend{
+      {Tag::kPossResend, "Y"}, {Tag::kSendingTime, stepped_time}, {Tag::kTransactTime, first_time}};
+  confirmer_->on_message(resend);
+  EXPECT_EQ(find_day(2, resend), kStale);
+  EXPECT_EQ(find_day(3, {{Tag::kSendingTime, stepped_time}}), 3);
 }
 
 TEST_F(DayConfirmerTest, FirstDayNeedsNoConfirmation) {
@@ -183,7 +210,7 @@ TEST_F(DayConfirmerTest, ConfirmationOutlivesItsConnectionUntilAReset) {
 TEST_F(DayConfirmerTest, ResetWithinTheSessionKeepsTheDay) {
   log_on(9);
   finish_recovery();
-  confirmer_->on_logon(/*is_reset=*/true);
+  confirmer_->on_logon({.is_reset = true, .sending_time = now_});
   EXPECT_EQ(find_day(2), 2);
 }
 
@@ -245,6 +272,8 @@ class DelayedResendTest : public DayConfirmerTest {
  protected:
   static constexpr Duration kClockOffset = -100s;
   static constexpr Duration kResendDelay = 10s;
+
+  DelayedResendTest() { client_clock_offset_ = kClockOffset; }
 
   void exchange_test_request(Duration delivery_delay) {
     confirmer_->on_test_request_sent();

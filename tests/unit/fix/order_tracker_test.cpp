@@ -317,7 +317,7 @@ TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
   restate_order(1, 7, 3);
   finish_recovery();
   EXPECT_THAT(collect_output(),
-              ElementsAre("80 a 0 0/10", "8F a 1 2/8", "B   /", "8C a C 2/0", "8D OUCH-1 1 3/7"));
+              ElementsAre("80 a 0 0/10", "8F a 1 2/8", "B   /", "83 a 3 2/0", "8D OUCH-1 1 3/7"));
 }
 
 TEST_F(OrderTrackerTest, OnlyItsReferenceIdentifiesAnImportedOrder) {
@@ -494,7 +494,7 @@ TEST_F(OrderTrackerTest, ExecutionOfAnUnansweredReplaceAfterAnotherLoginIsAmbigu
   account_epoch_ = Epoch{7};
   execute_order(2, 20);
   finish_recovery();
-  EXPECT_THAT(collect_output(), ElementsAre("B   /", "83 a 3 0/0", "9 b 3 /"));
+  EXPECT_THAT(collect_output(), ElementsAre("B   /", "83 b 3 0/0"));
 }
 
 TEST_F(OrderTrackerTest, OpenOrderWithAHigherNumberProvesThatNoneWasReused) {
