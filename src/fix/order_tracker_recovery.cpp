@@ -415,6 +415,8 @@ void OrderTracker::reconcile_open_order(Order& order, const RestatedOrder& resta
 void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& reconciliation) {
   const CancelState state = find_cancel_state(order);
   const bool may_have_expired = has_day_ended(order) || reconciliation.end_marker.is_market_closing;
+  const bool is_outcome_known = order.status != OrderStatus::kPendingNew &&
+                                (!may_have_expired || state == CancelState::kConfirmed);
   if (reconciliation.is_history_unavailable) {
     end_unobserved_order(order, kHistoryUnavailable, reconciliation);  // It may have executed.
   } else if (order.has_ambiguous_execution) {
@@ -422,13 +424,11 @@ void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& re
   } else if (order.status == OrderStatus::kPendingNew &&
              has_reached_no_engine(order, order.terms.order_id, reconciliation)) {
     reject_order(order, {OrderRejectCode::kOther, kNotLive});
-  } else if (order.status == OrderStatus::kPendingNew ||
-             (may_have_expired && state != CancelState::kConfirmed)) {
-    end_unobserved_order(order, kNotLive, reconciliation);
-  } else if (state != CancelState::kIneffective && order.has_pending_reduction() &&
-             order.executed_quantity >= order.new_terms.quantity) {
+  } else if (is_outcome_known && state != CancelState::kIneffective &&
+             order.has_pending_reduction() && order.executed_quantity >= order.new_terms.quantity) {
     confirm_replace(order, 0, order.new_terms.get_request_time());
-  } else if (order.has_pending_replace() && may_have_applied_request(order, reconciliation)) {
+  } else if (!is_outcome_known ||
+             (order.has_pending_replace() && may_have_applied_request(order, reconciliation))) {
     end_unobserved_order(order, kNotLive, reconciliation);
   } else {
     close_order(order, OrderStatus::kCanceled, kNotLive);
