@@ -1,24 +1,21 @@
-# fix-stop-drops-cancels: stopping the FIX adapter dropped the cancels that it was pursuing
+# fix-stop-drops-cancels: Stopping the FIX adapter dropped the cancels that it was pursuing
 
-Status: partly fixed. After a crash or SIGKILL, such an order can still trade until the client's next logon. The new
-process could only continue with a stored password, and the state directory has none.
+Status: fixed, unless the host reboots or forbids the kernel's keyring
 
 Found by: a model tester.
 
 Symptom: A client sent a cancel and a Logout while its gateway was silent. The operator restarted the adapter, and the
-order traded 4 s later. The log had no warning.
+order traded 4 s later. After a crash, the cancel waited for the client's next logon.
 
-Cause: The adapter ran one more round after SIGTERM.
+Cause: The adapter ran one more round after SIGTERM. And a gateway accepts a cancel only after a login, whose password died with the process.
 
-Fix: It ends every session, refuses new ones, and runs until each pursuit has ended.
+Fix: A stop ends every session, refuses new ones, and runs until each pursuit has ended. For a crash, the password, run and login number are in the kernel's keyring while a
+cancel depends on the process alone. The next process logs in as a reconnect of that run, so it takes no account from a later client, and only repeats the stored cancels.
 
-No fix exists for a crash. The cancel has reached no gateway, so only the state directory has it, and a gateway accepts a
-cancel only after a login or a resume, both of which need the password. Anything stored in its place, such as a ticket or
-an encrypted password with its key, would let a reader of the directory take the account or cancel its orders. The
-directory is promised to hold no password, and the adapter no cluster secret. Cancel on disconnect covers a crash of the
-adapter while its gateway is up.
+The state directory must not have the password or anything that replaces it, since its copies travel. A ticket that only cancels would need a new kind of login at the gateways.
 
-Test: `test_stop_waits_for_a_pending_cancel` fails without the fix.
-`test_pending_cancel_survives_a_crash_without_a_logon` is expected to fail.
+Test: `test_stop_waits_for_a_pending_cancel`, `test_pending_cancel_survives_a_crash_without_a_logon` and
+`test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login`.
 
-Cost: During an outage, a stop takes up to 30 s.
+Cost: During an outage, a stop takes up to 30 s, and other processes of the adapter's user can read those passwords, until 5 minutes after a crash. A cancel that was just written to a ready gateway
+of a connected client is not covered.

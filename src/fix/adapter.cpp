@@ -20,6 +20,27 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 }  // namespace
 
+Adapter::Adapter(AdapterContext& context, ConnectionTransport& transport)
+    : context_{context}, transport_{transport} {
+  const auto resume_pursuit = [this](SQLite::Statement& row) {
+    const std::string username = row.getColumn(0).getString();
+    if (const std::optional<SavedLogin> login = context_.keyring->find_login(username)) {
+      spdlog::info("pursuing the cancels that login {} had pending at the crash", username);
+      const ConnectionKey key{++accept_count_};
+      Entry& entry =
+          entries_.try_emplace(key, key, ConnectionId{}, context_, 0U, context_.now.monotonic)
+              .first->second;
+      entry.connection.resume_pursuit(username, *login);
+      entry.username = username;
+      keys_by_username_.emplace(username, key);
+      ready_keys_.insert(key);
+    }
+  };
+  if (context_.keyring) {
+    context_.database.query_rows("SELECT username FROM sessions", resume_pursuit);
+  }
+}
+
 void Adapter::on_connect(ConnectionId connection_id, ClockReading now) {
   const ConnectionKey key{++accept_count_};
   const MonotonicTime connect_time = now.monotonic - transport_.get_connection_age(connection_id);

@@ -17,8 +17,8 @@ class Adapter final : public ConnectionHandler {
   /// The driver waits for the clients' and the gateways' sockets at most this long.
   static constexpr Duration kTimerInterval = 10ms;
 
-  Adapter(AdapterContext& context, ConnectionTransport& transport)
-      : context_{context}, transport_{transport} {}
+  /// Resumes the pursuit of cancels for the logins that the context's keyring has.
+  Adapter(AdapterContext& context, ConnectionTransport& transport);
 
   void on_connect(ConnectionId connection_id, ClockReading now) override;
   void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;

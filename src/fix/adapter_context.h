@@ -2,6 +2,7 @@
 
 #include "core/metrics.h"
 #include "fix/database.h"
+#include "fix/login_keyring.h"
 #include "fix/runtime.h"
 
 namespace kestrel::fix {
@@ -19,6 +20,7 @@ struct AdapterContext {
   /// on once all clients accept 35=f. See journal/auctions.md.
   bool reports_security_status = false;
   std::uint64_t client_token = database.get_client_token();
+  std::optional<LoginKeyring> keyring;  // Without it, a crash leaves cancels to the next logon.
   ClockReading now = runtime.read_clocks();  // Read before the input of each round.
   int slice_size = kMaxSliceSize;  // Of this round. It is lower if many connections are busy.
 

@@ -151,6 +151,12 @@ void Connection::start_session() {
   state_ = State::kAuthenticating;
 }
 
+void Connection::resume_pursuit(const std::string& username, const SavedLogin& login) {
+  on_socket_closed();
+  session_ = std::make_unique<Session>(context_, username, login);
+  start_draining();
+}
+
 void Connection::start_engine() {
   state_ = State::kServing;
   recovery_deadline_ = context_.now.monotonic + kHoldTimeout;

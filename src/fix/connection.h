@@ -40,6 +40,8 @@ class Connection {
   void postpone_logon(const char* cause) { logon_delay_cause_ = cause; }
   /// Closes the connection instead if the Logon contradicts the stored sequence numbers.
   void start_session();
+  /// Makes this new object the closed connection of a crashed process, with pending cancels.
+  void resume_pursuit(const std::string& username, const SavedLogin& login);
   /// See Session::start_engine.
   void start_engine();
   /// Processes input and runs timers.

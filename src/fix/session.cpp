@@ -1,5 +1,7 @@
 #include "fix/session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstdint>
 
 #include "fix/login_owner.h"
@@ -8,10 +10,22 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
+constexpr Duration kLoginSaveInterval = 10s;
+constexpr std::uint64_t kMaxUnsavedLoginCount = 1 << 20;  // Exceeds those of that interval.
 
 }  // namespace
 
-Session::Session(AdapterContext& context, const LogonCredentials& credentials)
+Session::Session(AdapterContext& context, const std::string& username, const SavedLogin& login)
+    : Session{context,
+              {username, std::string{trim_text(login.password)}},
+              login.run,
+              login.login_number + kMaxUnsavedLoginCount} {
+  has_connection_ended_ = true;
+  update_saved_login();
+}
+
+Session::Session(AdapterContext& context, const LogonCredentials& credentials, std::uint64_t run,
+                 std::uint64_t last_login_number)
     : credentials_{credentials},
       context_{context, credentials.username, client_, engine_},
       socket_{context.runtime.create_gateway_socket()},
@@ -19,11 +33,12 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials)
                .password = pad_text<Password>(credentials.password).value(),
                .gateway_count = context.runtime.get_gateway_count(),
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
-               .run = context.runtime.draw_run(),
+               .run = run,
                .client_token = context.client_token ^ std::hash<std::string>{}(get_username()),
                .max_output_delay = Duration::max(),
                .reports_trading_status = context.reports_security_status,
-               .uses_all_accounts = true},
+               .uses_all_accounts = true,
+               .last_login_number = last_login_number},
               *this,
               accounts_,
               this} {}
@@ -77,8 +92,42 @@ bool Session::needs_clock_sample(const InboundMessage& input) const {
          !day_confirmer_->find_request_day(request, now);
 }
 
+void Session::on_connection_end() {
+  has_connection_ended_ = true;
+  if (request_handler_) {
+    request_handler_->on_connection_end();
+  }
+}
+
+void Session::update_saved_login() {
+  const AdapterContext& adapter = context_.adapter;
+  const bool is_needed = adapter.keyring && state_ != State::kClosed &&
+                         (has_connection_ended_ || !is_ready()) && has_pending_cancels();
+  if (!is_needed) {
+    return delete_saved_login();
+  }
+  if (save_time_ && adapter.now.monotonic < *save_time_ + kLoginSaveInterval) {
+    return;
+  }
+  save_time_ = adapter.now.monotonic;
+  const SavedLogin login{client_.get_run(), client_.get_login_number(),
+                         pad_text<Password>(credentials_.password).value()};
+  if (const Result<> result = adapter.keyring->save_login(get_username(), login); !result) {
+    spdlog::warn("after a crash, the cancels of {} would wait for its next logon: {}",
+                 get_username(), result.error().message);
+  }
+}
+
+void Session::delete_saved_login() {
+  if (std::exchange(save_time_, std::nullopt)) {
+    context_.adapter.keyring->delete_login(get_username(), client_.get_run());
+  }
+}
+
+// Only a pursuit after a crash has ended before its authentication.
 bool Session::has_pending_cancels() {
-  return client_.has_pending_reductions() || accounts_.has_unsent_cancels();
+  return (has_connection_ended_ && state_ == State::kAuthenticating) ||
+         client_.has_pending_reductions() || accounts_.has_unsent_cancels();
 }
 
 const char* Session::find_end_reason() const {
@@ -101,6 +150,7 @@ void Session::save_state() {
     accounts_.save_state();
     engine_->save_state();
   }
+  update_saved_login();
 }
 
 void Session::stop_engine() {
@@ -147,6 +197,9 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
     AccountSession& account = accounts_.get_first_account();
     day_confirmer_.emplace(account.get_store(), account.get_tracker(), adapter.now);
     request_handler_.emplace(context_, accounts_, *day_confirmer_);
+    if (has_connection_ended_) {
+      accounts_.stop_reports();
+    }
   }
 }
 

@@ -13,7 +13,13 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   /// Of the OUCH session.
   enum class State : std::uint8_t { kAuthenticating, kAuthenticated, kClosed };
 
-  Session(AdapterContext& context, const LogonCredentials& credentials);
+  Session(AdapterContext& context, const LogonCredentials& credentials)
+      : Session{context, credentials, context.runtime.draw_run(), 0} {}
+  /// Only pursues the stored cancels of a process that has crashed. It gets no engine.
+  Session(AdapterContext& context, const std::string& username, const SavedLogin& login);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() override { delete_saved_login(); }
 
   /// Answers `logon`. Call once, if `is_authenticated` and no other Session of this login has an
   /// engine. Appends FIX output to `output`.
@@ -38,7 +44,7 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   /// Lets the accounts that have recovered trade without the others.
   void on_recovery_timeout();
   /// From now on, requests can only reduce orders.
-  void on_connection_end() { request_handler_->on_connection_end(); }
+  void on_connection_end();
   /// See DayConfirmer::on_early_input_end.
   void on_early_input_end(int first_number) { day_confirmer_->on_early_input_end(first_number); }
   /// Must precede each commit.
@@ -71,6 +77,9 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   [[nodiscard]] MonotonicTime get_poll_deadline() const;
 
  private:
+  Session(AdapterContext& context, const LogonCredentials& credentials, std::uint64_t run,
+          std::uint64_t last_login_number);
+
   void on_fix_request(const Message& request, WallTime arrival_time) override;
   void on_fix_logon(const Logon& logon) override { day_confirmer_->on_logon(logon); }
   void on_test_request_sent() override { day_confirmer_->on_test_request_sent(); }
@@ -93,6 +102,9 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   void on_report(Bytes message) override { accounts_.observe_report(message); }
 
   void claim_stored_rows();
+  /// Keeps the login in the keyring while cancels depend on this process alone.
+  void update_saved_login();
+  void delete_saved_login();
 
   LogonCredentials credentials_;
   std::optional<SessionEngine> engine_;
@@ -105,6 +117,8 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   std::optional<RequestHandler> request_handler_;
   State state_ = State::kAuthenticating;
   bool is_flushing_ = false;
+  bool has_connection_ended_ = false;
+  std::optional<MonotonicTime> save_time_;  // Of the login in the keyring.
 };
 
 }  // namespace kestrel::fix

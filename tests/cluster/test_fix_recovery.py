@@ -394,16 +394,35 @@ def test_size_reduction_of_a_slow_reader_counts_an_execution_that_overtakes_it(f
     wait_for_empty_book(cluster)
 
 
-@pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
-                   raises=pytest.fail.Exception, strict=True)
-def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter):
+@pytest.mark.parametrize("crash_count", [1, 2])
+def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter, crash_count):
+    if "kernel's keyring" in fix_adapter.log_path.read_text():
+        pytest.skip("this host does not permit keyctl")
+    connection = log_out_with_pending_cancel(fix_adapter)
+    for _ in range(crash_count):
+        fix_adapter.stop_process()
+        fix_adapter.start_process()
+    fix_adapter.cluster.start_nodes()
+    assert fix_adapter.stop_process(signal.SIGTERM) == 0  # Waits for the cancels that it pursues.
+    assert open_session(fix_adapter.cluster).restated_orders == {}
+
+    fix_adapter.start_process()
+    assert "pursuing" not in fix_adapter.log_path.read_text()  # The password is deleted.
+    initiator = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
+    initiator.expect_message(ExecType=4, ClOrdID="b", OrigClOrdID="a")
+    assert not any(connection.password.encode() in path.read_bytes()
+                   for path in fix_adapter.state_directory.iterdir())
+
+
+def test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login(fix_adapter):
     log_out_with_pending_cancel(fix_adapter)
     fix_adapter.stop_process()
     fix_adapter.cluster.start_nodes()
+    session = open_session(fix_adapter.cluster)
     fix_adapter.start_process()
-    fix_adapter.stop_process(signal.SIGTERM)  # Waits for the cancels that it pursues.
-    if open_orders := open_session(fix_adapter.cluster).restated_orders:
-        pytest.fail(f"the orders {open_orders} are still open")
+    assert fix_adapter.stop_process(signal.SIGTERM) == 0
+    session.enter_order(10)
+    assert open_session(fix_adapter.cluster).restated_orders == {1: 10, 2: 10}
 
 
 def test_cancel_after_a_logout_does_not_take_the_account_from_a_later_login(fix_adapter):

@@ -41,6 +41,9 @@ struct ClientSessionConfig {
   bool reports_trading_status = false;  // See ClientListener::on_trading_status.
   /// Raises account_count to the accounts of the first accepted login.
   bool uses_all_accounts = false;
+  /// If not 0, this object replaces one with the same `run` that has ended, and whose logins had no
+  /// higher number. Its first login then takes no account from another client.
+  std::uint64_t last_login_number = 0;
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The
@@ -131,6 +134,8 @@ class ClientSession {
     return accounts_.at(account_index).get_grant();
   }
   [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
+  [[nodiscard]] std::uint64_t get_run() const { return config_.run; }
+  [[nodiscard]] std::uint64_t get_login_number() const { return login_number_; }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }
   [[nodiscard]] OrderId get_next_order_id(std::uint8_t account_index) const {
@@ -239,8 +244,9 @@ class ClientSession {
   std::optional<std::size_t> resumable_gateway_index_;
 
   /// From the start or move_to_gateway, until a later login is accepted.
-  bool is_takeover_pending_ = true;
-  std::uint64_t login_number_ = 0;          // Of the newest login that was not a resume.
+  bool is_takeover_pending_ = config_.last_login_number == 0;
+  std::uint64_t login_number_ =
+      config_.last_login_number;            // Of the newest login that was not a resume.
   std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
   std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
   std::optional<Sequence> login_sequence_;                // Of the newest session's grants.

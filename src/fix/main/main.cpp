@@ -75,7 +75,7 @@ Result<> serve_clients(AdapterContext& context, const SystemRuntime& runtime, Tc
   context.metrics.set_state("ready", true);
   spdlog::info("listening on {}", format_socket_address(server.get_address()));
   bool is_stopping = false;
-  // The next process has no passwords, so this one pursues the pending cancels before it exits.
+  // No other process may follow, so this one pursues the pending cancels before it exits.
   while (!is_stopping || adapter.has_connections()) {
     std::array<pollfd, 2> entries{
         {{server.get_descriptor(), POLLIN}, {runtime.get_descriptor(), POLLIN}}};
@@ -181,6 +181,14 @@ Result<> run_adapter(const Options& options) {
   SystemRuntime runtime{std::move(*resolvers), std::move(*epoll), max_connection_count};
   AdapterContext context{**database, runtime, options.currency, metrics,
                          options.reports_security_status};
+  if (!options.is_drop_copy) {
+    if (const auto keyring = LoginKeyring::open(context.client_token)) {
+      context.keyring = *keyring;
+    } else {
+      spdlog::warn("after a crash, cancels will wait for the next logon: {}",
+                   keyring.error().message);
+    }
+  }
   HttpServer http_server;
   if (options.http_port != 0) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
