@@ -4,15 +4,17 @@ include(GNUInstallDirs)
 
 install(TARGETS kestrel kestrel-fix)
 install(DIRECTORY config/ DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
-install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY docs examples journal TYPE DOC PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
 install(FILES src/fix/dictionary/LICENSE TYPE DOC RENAME LICENSE.quickfix)
 # The manual links to these references.
-file(GLOB_RECURSE reference_paths RELATIVE ${PROJECT_SOURCE_DIR} src/README.md tools/README.md)
+file(GLOB_RECURSE reference_paths RELATIVE ${PROJECT_SOURCE_DIR}
+     benchmarks/README.md src/README.md tests/README.md tools/README.md)
 foreach(path IN LISTS reference_paths ITEMS clients/README.md)
   cmake_path(GET path PARENT_PATH directory)
   install(FILES ${path} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${directory})
 endforeach()
+install(DIRECTORY config/prometheus DESTINATION ${CMAKE_INSTALL_DOCDIR}/config)
 # Debian's Python searches this directory under the prefix /usr.
 install(DIRECTORY clients/python/kestrel_client DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)

@@ -61,6 +61,12 @@ constexpr std::array<CsvColumn, 7> kImportColumns{{
     {.name = "firm_state", .is_required = false, .may_be_misnamed = false},
 }};
 
+std::vector<CsvColumn> list_account_columns() {
+  std::vector columns(kAccountColumns.begin(), kAccountColumns.end());
+  columns.insert(columns.end(), kImportColumns.begin(), kImportColumns.end());
+  return columns;
+}
+
 enum InstrumentColumn : std::uint8_t {
   kSymbol,
   kTickSize,
@@ -161,6 +167,19 @@ Result<> check_no_controls(const CsvRow& row) {
   }
   if (!row.is_empty(kRestrictedSymbols) && row.get_text(kRestrictedSymbols) != "[]") {
     return make_control_error(kRestrictedSymbols, "restrict");
+  }
+  return {};
+}
+
+/// A genesis cannot take the settings of kImportColumns, and must not drop them.
+Result<> check_no_import_cells(const CsvRow& row) {
+  for (std::size_t column = kMode; column < kMode + kImportColumns.size(); ++column) {
+    if (!row.is_empty(column)) {
+      return row.make_cell_error(
+          column,
+          "only `kestrel account import` sets this; run it after `cluster "
+          "init --account-count 0`, or start the header with # to ignore it");
+    }
   }
   return {};
 }
@@ -353,9 +372,10 @@ Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source) {
     KESTREL_RETURN_IF_ERROR(check_unique(row, kAccountId, account.id, rows_by_id));
     KESTREL_RETURN_IF_ERROR(read_amount(row, kBalance, account.balance));
     KESTREL_RETURN_IF_ERROR(read_limits(row, account.limits));
+    KESTREL_RETURN_IF_ERROR(check_no_import_cells(row));
     return check_no_controls(row);
   };
-  KESTREL_RETURN_IF_ERROR(read_csv(source, kAccountColumns, read_row));
+  KESTREL_RETURN_IF_ERROR(read_csv(source, list_account_columns(), read_row));
   if (accounts.empty()) {
     return make_error("{} contains no accounts", source.path.native());
   }
@@ -363,8 +383,7 @@ Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source) {
 }
 
 Result<std::vector<AccountRow>> load_account_rows(const CsvSource& source, bool requires_balance) {
-  std::vector columns(kAccountColumns.begin(), kAccountColumns.end());
-  columns.insert(columns.end(), kImportColumns.begin(), kImportColumns.end());
+  std::vector columns = list_account_columns();
   columns[kBalance].is_required = requires_balance;
   std::vector<AccountRow> accounts;
   RowNumbers<AccountId> rows_by_id;

@@ -4,6 +4,8 @@ import os
 import re
 import tomllib
 
+import pytest
+
 from support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_kestrel, run_program
 from support.risk_desk import RiskDesk
 
@@ -23,6 +25,16 @@ def list_steps(text):
 def list_anchors(path):
     headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
     return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def list_broken_links(paths):
+    broken_links = []
+    for path in paths:
+        for target, anchor in re.findall(r"\]\(([^):#\s]*)(?:#([^)\s]+))?\)", path.read_text()):
+            target_path = path.parent / target if target else path
+            if not target_path.exists() or (anchor and anchor not in list_anchors(target_path)):
+                broken_links.append(f"{path}: {target}#{anchor}")
+    return broken_links
 
 
 class Shell:
@@ -64,13 +76,7 @@ def test_every_link_has_a_target():
     paths = list(REPOSITORY_DIRECTORY.glob("*.md"))
     for name in SOURCE_DIRECTORIES:
         paths += (REPOSITORY_DIRECTORY / name).rglob("*.md")
-    broken_links = []
-    for path in paths:
-        for target, anchor in re.findall(r"\]\(([^):#\s]*)(?:#([^)\s]+))?\)", path.read_text()):
-            target_path = path.parent / target if target else path
-            if not target_path.exists() or (anchor and anchor not in list_anchors(target_path)):
-                broken_links.append(f"{path}: {target}#{anchor}")
-    assert broken_links == []
+    assert list_broken_links(paths) == []
 
 
 def test_every_printed_command_and_option_exists():
@@ -111,3 +117,27 @@ def test_each_scheduled_job_of_a_day_can_be_repeated(start_exchange, tmp_path):
         finished_jobs.append(job.split("#")[0] + "|| exit 1\n")
         shell.run_commands(finished_jobs[-1] + "".join(finished_jobs))
         assert desk.fetch_json("instrument status SYM000")["phase"] == expected_phase
+
+
+@pytest.mark.xfail(reason="listing_skips_market_call", raises=pytest.fail.Exception, strict=True)
+def test_instrument_that_is_added_before_the_open_waits_for_it(start_exchange):
+    desk = RiskDesk(start_exchange())
+    desk.run_command("market call")
+    desk.run_command("instrument add NEW 0.01 100")
+    if (phase := desk.fetch_json("instrument status NEW")["phase"]) != "call":
+        pytest.fail(f"the phase is {phase}")
+
+
+@pytest.mark.xfail(reason="archive_repeats_open_segment", raises=pytest.fail.Exception, strict=True)
+def test_archive_has_each_entry_once(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    for day_number in 1, 2:
+        desk.end_day()
+        desk.run_command("orders archive --day-number", day_number)
+        desk.start_day()
+    first_indexes = [path.name.split("-")[0]
+                     for path in cluster.directory.glob("archive/*/engine-0/*.entries")]
+    assert first_indexes
+    if len(set(first_indexes)) < len(first_indexes):
+        pytest.fail(f"the archived segments start at {first_indexes}")

@@ -10,6 +10,7 @@ import pytest
 from support.bench import SHORT_LOAD
 from support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_program
 from support.session import PRICE, SYMBOLS, get_credentials
+from test_manual import list_broken_links
 
 
 @pytest.fixture(scope="module")
@@ -64,6 +65,11 @@ def test_find_package_builds_a_working_client(prefix, tmp_path, start_exchange):
 def test_documentation_is_only_in_the_directory_of_the_package(prefix):
     assert [path.name for path in (prefix / "share/doc").iterdir()] == ["kestrel"]
     assert (prefix / "share/doc/kestrel/LICENSE.quickfix").exists()
+
+
+def test_every_link_of_the_packaged_manual_has_a_target(prefix):
+    directory = prefix / "share/doc/kestrel"
+    assert list_broken_links([*directory.glob("*.md"), *directory.glob("docs/*.md")]) == []
 
 
 def test_package_has_the_python_client_and_the_release_notes(prefix):

@@ -86,6 +86,13 @@ def test_command_verifies_the_certificate_and_fails_over(cluster, tls_context, t
         assert json.loads(result.stdout)[key] == expected
 
 
+def test_console_address_has_the_tls_port_of_a_responding_node(cluster, tls_context):
+    for index, port in enumerate(TLS_PORTS):
+        assert run_kestrel("console", "--config", cluster.directory).stdout == (
+            f"https://{get_host(cluster)}:{port}/#token={cluster.admin_token}\n")
+        cluster.nodes[f"admin-{index}"].kill()
+
+
 def test_tls_port_serves_only_the_api_and_only_by_tls_1_3(cluster, tls_context):
     assert {path: fetch_path(cluster, tls_context, path)[0]
             for path in ["/", "/health", "/api/v1/day/show", "/metrics", "/status", "/stalls"]} == {

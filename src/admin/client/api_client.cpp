@@ -64,6 +64,16 @@ Result<> add_config_defaults(ClientOptions& options) {
                               : Result<>{};
 }
 
+/// Returns the address of the `tls_port` of the node at `url`, or `url` if it has none.
+std::string select_tls_url(const Deployment& deployment, const std::string& url) {
+  for (const NodeConfig& node : deployment.nodes) {
+    if (node.tls_port != 0 && format_node_url(deployment, node) == url) {
+      return fmt::format("https://{}:{}", deployment.get_address(node), node.tls_port);
+    }
+  }
+  return url;
+}
+
 }  // namespace
 
 Result<ApiClient> ApiClient::create(ClientOptions options) {
@@ -127,7 +137,13 @@ Result<std::string> ApiClient::find_console_url() {
   KESTREL_RETURN_IF_ERROR(send_request({"HEAD", "/"}, Duration::max()));
   std::string suffix = format_target("/", {{"token", options_.token}});
   std::ranges::replace(suffix, '?', '#');
-  return options_.urls[std::atomic_ref{url_index_}] + suffix;
+  const std::string& url = options_.urls[std::atomic_ref{url_index_}];
+  if (options_.config_path.empty()) {
+    return url + suffix;
+  }
+  return load_deployment(options_.config_path).map([&](const Deployment& deployment) {
+    return select_tls_url(deployment, url) + suffix;
+  });
 }
 
 Result<HttpResponse> ApiClient::send_request(const HttpRequest& request, Duration hedge_delay) {

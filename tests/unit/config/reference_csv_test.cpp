@@ -194,8 +194,22 @@ TEST_F(ReferenceCsvTest, KnownBugGroupedLimitAfterAnUngroupedAmountIsRefused) {
 
 TEST_F(ReferenceCsvTest, IgnoresOnlyColumnsThatCannotBeLimits) {
   EXPECT_EQ(
-      describe_accounts(",account_id,balance,firm,opened,#max phone\n0,1,5,3M Co,2024-01-02,55"),
+      describe_accounts(",account_id,balance,name,opened,#max phone\n0,1,5,3M Co,2024-01-02,55"),
       "1=5.0000 ");
+}
+
+TEST_F(ReferenceCsvTest, RefusesSettingsThatOnlyAnImportApplies) {
+  for (const auto& [column, value] : std::vector<TextPair>{{"mode", "net"},
+                                                           {"firm", "ACME"},
+                                                           {"firm_limit", "5000"},
+                                                           {"logins", "north"},
+                                                           {"cancel_on_disconnect", "true"},
+                                                           {"engines", "0"},
+                                                           {"firm_state", "killed"}}) {
+    EXPECT_THAT(describe_accounts(fmt::format("account_id,balance,{}\n1,5,{}", column, value)),
+                HasSubstr(fmt::format("column {}: only `kestrel account import`", column)));
+    EXPECT_EQ(describe_accounts(fmt::format("account_id,balance,{}\n1,5,", column)), "1=5.0000 ");
+  }
 }
 
 TEST_F(ReferenceCsvTest, IgnoresACommentedColumnWithAKnownName) {

@@ -1,5 +1,6 @@
 #include "sequencer/kill_audit_rows.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace kestrel {
@@ -43,6 +44,17 @@ TEST(KillAuditRowsTest, DropsRowsBeyondEitherLimit) {
     add_row(rows, capacity, "y");
     EXPECT_EQ(rows.list_rows(make_key(capacity), 1).at(0).text, "y");
   }
+}
+
+/// Expected to fail: audit_row_beyond_capacity in journal/bugs.
+TEST(KillAuditRowsTest, KnownBugKeepsTheRowOfEveryKill) {
+  KillAuditRows rows;
+  for (std::size_t number = 0; number <= KillAuditRows::kMaxRowCount; ++number) {
+    add_row(rows, number, "x");
+  }
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(rows.list_rows(make_key(KillAuditRows::kMaxRowCount), 1).size(), 1U),
+      "Which is: 0");
 }
 
 }  // namespace
