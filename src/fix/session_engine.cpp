@@ -342,7 +342,7 @@ void SessionEngine::reject_message(const Message& message, const SessionError& e
 }
 
 void SessionEngine::send_report(const Message& report) {
-  if (is_refusal(report)) {
+  if (is_refusal(report) && !report.contains(Tag::kCopyMsgIndicator)) {
     log_refusal(
         fmt::format("ClOrdID {:.64} was refused: {}",
                     get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)),

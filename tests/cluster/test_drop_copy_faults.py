@@ -13,6 +13,7 @@ import time
 
 import pytest
 
+from kestrel_client import RejectReason, TimeInForce
 from support.cluster import kill_nodes
 from support.fix import (Adapter, DropCopy, RawConnection, check_fields, log_on, make_order,
                          pause_adapter)
@@ -40,6 +41,17 @@ def log_on_with_reset(drop_copy):
     connection = RawConnection(drop_copy, login="copy").send_logon(ResetSeqNumFlag="Y")
     connection.expect_message(MsgType="A")
     return connection
+
+
+def test_copy_of_a_reject_is_not_logged_as_a_refusal(cluster, desk, drop_copy):
+    copy = log_on(drop_copy, login="copy")
+    desk.run_command("market call")
+    session = open_session(cluster)
+    session.expect_order_reject(RejectReason.CALL_IN_PROGRESS, client_order_id="other",
+                                time_in_force=TimeInForce.IMMEDIATE_OR_CANCEL)
+    copy.skip_to_message(ExecType=8, ClOrdID="other")
+    drop_copy.stop_process()
+    assert "was refused" not in drop_copy.log_path.read_text()
 
 
 def test_reset_repeats_the_day_before_its_unacknowledged_reports(cluster, desk, drop_copy):
