@@ -67,23 +67,35 @@ bool wait_until_healthy(const NodeRuntime& runtime, const std::stop_token& stop_
   return true;
 }
 
+/// Repeats `attempt` until it succeeds. Returns its error only at a stop signal.
+Result<> wait_at_start(std::string_view condition, const std::function<Result<>()>& attempt) {
+  for (Duration delay = 100ms;; delay = std::min<Duration>(2 * delay, 1s)) {
+    Result<> result = attempt();
+    if (result) {
+      return {};
+    }
+    spdlog::error("waiting until {}: {}", condition, result.error().message);
+    if (NodeRuntime::wait_for_stop_signal(delay)) {
+      return result;
+    }
+  }
+}
+
 /// The owner of a replica's directory decides which services the node has, so this repeats the
 /// construction until that is readable.
 template <typename NodeType>
 Result<std::unique_ptr<NodeType>> create_node(const NodeContext& context, Disk& disk) {
-  auto node = std::make_unique<NodeType>(context, disk);
-  if constexpr (requires { node->get_replica(); }) {
-    for (Duration delay = 100ms; node->get_replica().is_directory_unreadable();
-         delay = std::min<Duration>(2 * delay, 1s)) {
-      const Error error = node->get_replica().check_directory().error();
-      spdlog::error("waiting until the data directory is readable: {}", error.message);
-      node.reset();
-      if (NodeRuntime::wait_for_stop_signal(delay)) {
-        return tl::unexpected{error};
+  std::unique_ptr<NodeType> node;
+  KESTREL_RETURN_IF_ERROR(wait_at_start("the data directory is readable", [&]() -> Result<> {
+    node.reset();
+    node = std::make_unique<NodeType>(context, disk);
+    if constexpr (requires { node->get_replica(); }) {
+      if (node->get_replica().is_directory_unreadable()) {
+        return node->get_replica().check_directory();
       }
-      node = std::make_unique<NodeType>(context, disk);
     }
-  }
+    return {};
+  }));
   return node;
 }
 
@@ -107,6 +119,11 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
     node->set_clock([clock = LoopClock{}]() mutable { return clock.read(); });
     history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
     if (node->get_replica().check_directory()) {
+      if (runtime.get_deployment().feed.is_enabled) {  // The feed cannot start later.
+        KESTREL_RETURN_IF_ERROR(wait_at_start("the feed's directory is writable", [&] {
+          return feed::ServingThread::open_disk(config).map([](const auto& /*disk*/) {});
+        }));
+      }
       auto service = record::RecordService::start(runtime, **disk, *node);
       KESTREL_RETURN_IF_ERROR(service);
       record_service = std::move(*service);

@@ -98,6 +98,24 @@ def test_start_waits_until_the_replica_state_is_readable(cluster, name, tmp_path
     assert "waiting until the data directory is readable" in log_path.read_text()
 
 
+def test_replica_that_cannot_create_its_feed_at_first_has_one_afterward(cluster):
+    node = cluster.nodes["engine-0-1"]
+    cluster.run_command("down", node.name)
+    shutil.rmtree(node.data_directory)
+    with subprocess.Popen(
+            [*build_strace_command("mkdir", [node.data_directory / "feed"], "1..3"), KESTREL,
+             "engine", "--config", cluster.config_path, "--node", node.name],
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
+            start_new_session=True) as process:
+        try:
+            wait_until(lambda: any(status["name"] == node.name and status["state"] == "backup"
+                                   for status in cluster.fetch_running_nodes()), "a backup")
+            wait_until(lambda: node.send_request("GET", "/internal/v1/feed/status")[0] == 200,
+                       "the feed's status")
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+
+
 @pytest.mark.parametrize("system_call", ["pread64", "getdents64"])
 def test_new_generation_is_identical_or_refused_after_each_failed_call(start_exchange, tmp_path,
                                                                        system_call):
