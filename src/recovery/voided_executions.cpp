@@ -16,7 +16,14 @@
 namespace kestrel {
 namespace {
 
+/// No command can list the voided executions once the generation is installed.
+auto call_with_retry(const auto& function) {
+  auto result = function();
+  return result ? std::move(result) : function();
+}
+
 struct EngineSource {
+  std::filesystem::path directory;
   std::unique_ptr<DiskReader> disk;
   LogPosition position;
   std::shared_ptr<migrate::ConvertedCopy> copy;  // Of a directory with data of format 1.
@@ -25,7 +32,7 @@ struct EngineSource {
 Result<EngineSource> open_engine_source(const ClusterConfig& config, const Genesis& genesis,
                                         EngineId engine_id,
                                         const std::filesystem::path& directory) {
-  EngineSource source;
+  EngineSource source{directory};
   if (migrate::has_v1_data(directory)) {
     const auto copy =
         migrate::OldReplica::open(directory, genesis).and_then([&](const auto& replica) {
@@ -44,16 +51,23 @@ Result<EngineSource> open_engine_source(const ClusterConfig& config, const Genes
   return source;
 }
 
-/// Returns the engine's readable logs, the most recent first. Fails if there is none.
+/// Returns the engine's readable logs, the most recent first. Fails if there is none. Adds the
+/// cause to `read_errors` for each directory that exists, but is unreadable.
 Result<std::vector<EngineSource>> open_engine_sources(const ClusterConfig& config,
                                                       const Genesis& genesis,
                                                       const EngineDirectories& directories,
-                                                      EngineId engine_id) {
+                                                      EngineId engine_id,
+                                                      std::vector<std::string>& read_errors) {
   std::vector<EngineSource> sources;
   auto error = make_error("no data directory was given");
   auto [entry, end] = directories.equal_range(engine_id);
   for (; entry != end; ++entry) {
-    auto source = open_engine_source(config, genesis, engine_id, entry->second);
+    auto source = call_with_retry(
+        [&] { return open_engine_source(config, genesis, engine_id, entry->second); });
+    if (std::error_code status;
+        !source && (std::filesystem::exists(entry->second, status) || status)) {
+      read_errors.push_back(fmt::format("{}: {}", entry->second.string(), source.error().message));
+    }
     if (source && LogPosition{} < source->position) {
       sources.push_back(std::move(*source));
     } else {
@@ -83,22 +97,36 @@ Result<std::uint64_t> find_common_index(const EngineSource& source, LogPosition 
 /// of its own replica, which is recent if that replica has refilled its disk.
 Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& genesis,
                                     const SurvivingState& state,
-                                    const EngineDirectories& directories, EngineId engine_id) {
-  const auto sources = open_engine_sources(config, genesis, directories, engine_id);
+                                    const EngineDirectories& directories, EngineId engine_id,
+                                    std::vector<std::string>& read_errors) {
+  auto sources = open_engine_sources(config, genesis, directories, engine_id, read_errors);
   KESTREL_RETURN_IF_ERROR(sources);
   const auto entry = state.received_counts.find(engine_id);
   const auto received_count =
       entry == state.received_counts.end() ? std::nullopt : std::optional{entry->second};
-  auto log = replay_engine(config, genesis, engine_id, *sources->front().disk, received_count);
-  KESTREL_RETURN_IF_ERROR(log);
-  for (const EngineSource& source : *sources | std::views::drop(1)) {
-    if (source.copy && source.position.view != sources->front().position.view) {
-      continue;  // Its checkpoint can have a deposed leader's trades.
+  const LogPosition newest = sources->front().position;
+  const auto replay_source = [&](const EngineSource& source) {
+    return call_with_retry([&] {
+      return find_common_index(source, newest).and_then([&](std::uint64_t index) {
+        return replay_engine(config, genesis, engine_id, *source.disk, received_count, index);
+      });
+    });
+  };
+  std::erase_if(*sources, [&](const EngineSource& source) {
+    // Its checkpoint can have a deposed leader's trades.
+    return source.copy && source.position.view != newest.view;
+  });
+  auto first = sources->begin();
+  auto log = replay_source(*first);
+  while (!log && first + 1 != sources->end()) {
+    if (first[1].position < newest) {
+      read_errors.push_back(fmt::format("{}: {}", first->directory.string(), log.error().message));
     }
-    const auto other_log =
-        find_common_index(source, sources->front().position).and_then([&](std::uint64_t index) {
-          return replay_engine(config, genesis, engine_id, *source.disk, received_count, index);
-        });
+    log = replay_source(*++first);
+  }
+  KESTREL_RETURN_IF_ERROR(log);
+  for (const EngineSource& source : std::span{first + 1, sources->end()}) {
+    const auto other_log = replay_source(source);
     if (other_log) {  // Otherwise the summary shows whether trades are missing.
       std::vector<Match> trades;
       std::ranges::set_union(log->trades, other_log->trades, std::back_inserter(trades), {},
@@ -262,8 +290,10 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
   // Its instrument ids are those of the engines' logs.
   const Genesis& instrument_genesis = is_generation_void ? genesis : state.next_genesis;
   for (std::size_t index = 0; index < config.engine_count; ++index) {
+    std::vector<std::string> read_errors;
     const auto summary =
-        merge_engine_logs(config, genesis, state, directories, static_cast<EngineId>(index))
+        merge_engine_logs(config, genesis, state, directories, static_cast<EngineId>(index),
+                          read_errors)
             .and_then([&](const EngineLog& log) {
               if (log.crash) {
                 result.summaries.push_back(
@@ -278,6 +308,12 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
                 : fmt::format("engine-{}: cannot list its voided executions ({}); any that the "
                               "trade export lacks is void",
                               index, summary.error().message));
+    for (const std::string& error : summary ? read_errors : std::vector<std::string>{}) {
+      result.summaries.push_back(
+          fmt::format("engine-{}: an unreadable log can have later executions ({}); any that the "
+                      "trade export lacks is void",
+                      index, error));
+    }
   }
   return result;
 }

@@ -1,14 +1,15 @@
-"""Tests that a replica on a new host gets its peers' archives, whatever its live log holds."""
+"""Tests that a new host or engine leaves the archived days readable."""
 
 import shutil
 
 import pytest
 
 from support.hosts import Hosts
-from support.recovery import SMALL_JOURNALS
+from support.recovery import SMALL_JOURNALS, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, SYMBOLS, open_session
 from support.waiting import wait_until
+from test_archives import add_engine
 
 
 def archive_first_day(hosts, report_counts):
@@ -57,3 +58,22 @@ def test_partial_archive_of_an_earlier_generation_is_completed_from_both_peers(i
         and len(list(hosts.directories[name].glob("archive/*/*/manifest"))) == 2 for name in "ab"))
     hosts.run_command("c", "down", "--force")
     assert export_first_day(hosts) == rows
+
+
+@pytest.mark.xfail(reason="repeated_archive_after_add_engine", raises=AssertionError, strict=True)
+def test_added_engines_first_archiving_leaves_earlier_days_complete(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    for day_number in 1, 2:
+        open_session(cluster).enter_order(1)
+        desk.end_day()
+        desk.start_day()
+        desk.run_command("orders archive --day-number", day_number)
+    rows = desk.export_orders("--day-number=2")
+    add_engine(cluster)
+    desk.end_day()
+    desk.start_day()
+    desk.run_command("orders archive --day-number 1")
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    assert desk.export_orders("--day-number=2", "--generation=0") == rows

@@ -15,6 +15,7 @@ import pytest
 
 from support.cluster import KESTREL, REPOSITORY_DIRECTORY, Cluster, run_kestrel
 from support.hosts import draw_loopback_network
+from support.io_errors import enumerate_failures
 from support.recovery import SMALL_JOURNALS, corrupt_file, trade_and_wait
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS
@@ -154,19 +155,14 @@ def test_promotion_lists_the_audit_rows_after_a_damaged_line(start_with_standby,
 
 def test_promotion_is_equal_or_refused_after_any_failed_read_of_the_log(stopped_standby,
                                                                         expected_data, tmp_path):
-    for call_number in itertools.count(1):
+    paths = [tmp_path / "failing/standby" / path.relative_to(stopped_standby.directory)
+             for path in stopped_standby.directory.glob("sequencer/log-*")]
+    for index, tracer in enumerate(enumerate_failures("pread64", tmp_path / "trace", paths)):
         promotion = Promotion(stopped_standby, tmp_path / "failing")
-        trace_path = tmp_path / "failing/trace"
-        result = promotion.run_command(tracer=[
-            "strace", f"--output={trace_path}", "--trace=pread64",
-            f"--inject=pread64:error=EIO:when={call_number}",
-            *(f"--trace-path={path}"
-              for path in promotion.standby_directory.glob("sequencer/log-*"))])
+        result = promotion.run_command(tracer=tracer)
         assert result.returncode == 1 or promotion.read_installed_data() == expected_data
-        if "INJECTED" not in trace_path.read_text():
-            break
         shutil.rmtree(tmp_path / "failing")
-    assert call_number > 1 and result.returncode == 0
+    assert index > 0 and result.returncode == 0
 
 
 def test_promotion_installs_the_genesis_after_the_new_secrets(stopped_standby, tmp_path):

@@ -1,9 +1,10 @@
 """Fails system calls of running nodes and of commands, with strace."""
 
 import contextlib
+import itertools
 import pathlib
 import subprocess
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from .cluster import Node
 
@@ -17,6 +18,20 @@ def build_strace_command(system_call: str, paths: Iterable[pathlib.Path] = (),
 
 
 @contextlib.contextmanager
+def run_attached_tracer(command: list[str], ids: Sequence[int | str]) -> Iterator[None]:
+    """`ids` are those of processes or threads."""
+    with subprocess.Popen([*command, *(f"--attach={number}" for number in ids)],
+                          stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert tracer.stderr is not None
+            for _ in ids:
+                assert any("attached" in line for line in tracer.stderr)
+            yield
+        finally:
+            tracer.terminate()
+
+
+@contextlib.contextmanager
 def fail_calls(nodes: Iterable[Node], system_call: str, pattern: str | None = None,
                when: int | str = "1+") -> Iterator[None]:
     """Fail the nodes' calls on the existing files that match `pattern`, or else on any file."""
@@ -24,10 +39,27 @@ def fail_calls(nodes: Iterable[Node], system_call: str, pattern: str | None = No
         for node in nodes:
             paths = list(node.data_directory.glob(pattern)) if pattern else []
             assert paths or not pattern, f"{node.name} has no file {pattern}"
-            tracer = stack.enter_context(subprocess.Popen(
-                [*build_strace_command(system_call, paths, when), f"--attach={node.read_pid()}"],
-                stderr=subprocess.PIPE, text=True))
-            stack.callback(tracer.terminate)
-            assert tracer.stderr is not None
-            assert any("attached" in line for line in tracer.stderr)
+            stack.enter_context(run_attached_tracer(build_strace_command(system_call, paths, when),
+                                                    [node.read_pid()]))
         yield
+
+
+def enumerate_failures(system_call: str, trace_path: pathlib.Path,
+                       paths: Iterable[pathlib.Path] = (), stride: int = 1) -> Iterator[list[str]]:
+    """Yield the start of a command in which one call fails, for every `stride`th call.
+
+    The caller runs each before it takes the next. In the last one, no call has failed.
+    """
+    paths = list(paths)
+    for number in itertools.count(1, stride):
+        command = build_strace_command(system_call, paths, number)
+        command.remove("--follow-forks")  # strace would fail that call of each thread and child.
+        yield [*command, f"--output={trace_path}", "--decode-fds=path"]
+        if not find_failed_call(trace_path):
+            return
+
+
+def find_failed_call(trace_path: pathlib.Path) -> str | None:
+    """Return the line of the first call that strace has failed."""
+    return next((line for line in trace_path.read_text(errors="replace").splitlines()
+                 if "INJECTED" in line), None)
