@@ -214,13 +214,13 @@ def test_client_gets_each_execution_of_two_generations_after_a_skipped_number(cl
             session.expect_report(Executed)
         wait_until(lambda: len(desk.export_trades("--account-id=1")) == generation - 3)
 
+    executions = [f"executed {order_id}" for order_id in (1, 1, 2, 2)]
     # Only C++ has a cursor after each execution.
     expected_counts = [(generation << 48) + count for generation in (5, 7) for count in (1, 2)]
     for seen_count, cursor_count in enumerate([0, *expected_counts]):
         client = create_client()
         client.run_command("set_execution_count", cursor_count)
-        client.expect_events("system_event", *["executed 1"] * (4 - seen_count),
-                             "resolved 1 open", READY)
+        client.expect_events("system_event", *executions[seen_count:], "resolved 2 open", READY)
         if isinstance(client, CppClient):
             counts = client.run_command("get_execution_counts").split()
             assert list(map(int, counts)) == expected_counts[seen_count:]
