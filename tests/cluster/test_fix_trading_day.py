@@ -427,6 +427,7 @@ def test_late_reports_of_the_previous_day_use_no_client_order_id_of_today(fix_ad
 def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
+    connection.enter_order("b")  # It does not execute, so the next generation frees its number.
     connection.log_out()
     open_session(cluster, 2).execute_order(4, side="S")
     wait_until(RiskDesk(cluster).export_trades, "the trade to be sequenced")
@@ -434,11 +435,12 @@ def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     cluster.run_command("new-generation", "--accept-data-loss")
     cluster.start_nodes()
     open_session(cluster, 2).enter_order(6, side="S")
-    assert open_session(cluster).execute_order(6).order_id == 1
+    assert open_session(cluster).execute_order(6).order_id == 2
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType="F", ClOrdID="a", LastQty=4)
     connection.expect_message(Headline="unknown_execution")
     connection.expect_message(ExecType=4, ClOrdID="a", CumQty=4)
+    connection.expect_message(ExecType=4, ClOrdID="b", CumQty=0)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -471,7 +473,7 @@ def test_restated_order_gets_no_average_price_from_an_earlier_generation(fix_ada
     cluster.run_command("new-generation", "--accept-data-loss")
     cluster.start_nodes()
     open_session(cluster, 2).enter_order(4, side="S")
-    assert open_session(cluster).enter_order(10) == 1
+    assert open_session(cluster).enter_order(10) == 2
     connection = log_on(fix_adapter, connection.next_number)
     assert connection.skip_to_message(ExecType="D", CumQty=4)["AvgPx"] == "100.00000000"
 
