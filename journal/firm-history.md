@@ -25,7 +25,7 @@ The sequencer publishes `kAccountMoved` as reference data, and forwards it to ev
 account's newest control, so a replay knows which moves precede an event, with no new engine state and nothing on the order path.
 Each engine answers with its last match number, in the channel of its trades, and the sequencer publishes that as `kMoveApplied`. It divides the trade
 export at the same point as the order export, and gives a break to the firm that made the trade. `FirmHistory` has both kinds of event. A genesis and an
-archive's manifest copy it; the manifest's copy covers the moves that a restore voids.
+archive's manifest copy it; an archive is attributed by its own copy, because a restore can void moves or select another branch.
 
 An account that has never been logged in has no events, so its move is not recorded and waits for no engine. That covers the usual assignment of new accounts.
 

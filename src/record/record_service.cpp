@@ -20,7 +20,7 @@ constexpr const char* kFilePartPath = "/internal/v1/record/file";
 constexpr WorkerPool kStatusPool{1};
 constexpr WorkerPool kReplayPool{1};  // So queries take at most one CPU of a replica.
 constexpr WorkerPool kCopyPool{1};
-constexpr std::size_t kMaxQuerySize = 16 << 20;
+constexpr std::size_t kMaxQuerySize = 1 << 30;  // A manifest grows with the accounts' moves.
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kRepairInterval = 3s;
 constexpr Duration kSyncPollInterval = 5ms;

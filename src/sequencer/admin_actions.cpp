@@ -322,6 +322,12 @@ void AdminActions::on_status_report(const InstrumentStatus& status) {
 void AdminActions::record_move(CompletedRequest& request, const StreamEvent& assignment) {
   const AccountLedger ledger = *state_.find_ledger(assignment.account_id);
   const FirmId firm_id = assignment.get_body<FirmAssignment>().firm_id;
+  // It may repeat a move, also of a linked account, that an engine has yet to apply.
+  if (firm_id == ledger.firm_id &&
+      !commands_.is_confirmed(
+          state_.get_reference_data().get_firm_history().get_last_move_sequence())) {
+    request.engine_mask |= select_first_engines(state_.get_market().engine_count);
+  }
   if (state_.get_rule_version() < RuleVersion::kRelease041 || firm_id == ledger.firm_id ||
       (is_initial_epoch(ledger.epoch) && !state_.is_inherited_account(ledger.account_id))) {
     return;

@@ -10,8 +10,7 @@ void FirmHistory::apply_event(const StreamEvent& event) {
   if (event.type == EventType::kAccountMoved) {
     add_move(event.get_body<AccountMove>());
   } else if (event.type == EventType::kMoveApplied) {
-    const auto [sequence, match_number] = event.get_body<MoveBoundary>();
-    boundaries_[{sequence, get_engine_id(match_number)}] = match_number;
+    add_boundary(event.get_body<MoveBoundary>());
   }
 }
 
@@ -20,14 +19,35 @@ void FirmHistory::append_genesis_events(std::vector<GenesisEvent>& events) const
     events.push_back(
         {.type = to_underlying(type), .body = make_event(type, kNoAccount, body).body});
   };
-  for (const auto& [account_id, moves] : std::map(moves_.begin(), moves_.end())) {
-    for (const AccountMove& move : moves) {
-      append_event(EventType::kAccountMoved, move);
-    }
+  for (const AccountMove& move : list_moves()) {
+    append_event(EventType::kAccountMoved, move);
   }
+  for (const MoveBoundary& boundary : list_boundaries()) {
+    append_event(EventType::kMoveApplied, boundary);
+  }
+}
+
+std::vector<AccountMove> FirmHistory::list_moves() const {
+  std::vector<AccountMove> all_moves;
+  for (const auto& [account_id, moves] : moves_) {
+    all_moves.insert(all_moves.end(), moves.begin(), moves.end());
+  }
+  std::ranges::stable_sort(all_moves, {}, &AccountMove::account_id);
+  return all_moves;
+}
+
+std::vector<MoveBoundary> FirmHistory::list_boundaries() const {
+  std::vector<MoveBoundary> boundaries;
+  boundaries.reserve(boundaries_.size());
   for (const auto& [key, match_number] : boundaries_) {
-    append_event(EventType::kMoveApplied, MoveBoundary{key.first, match_number});
+    boundaries.push_back({key.first, match_number});
   }
+  return boundaries;
+}
+
+void FirmHistory::add_boundary(const MoveBoundary& boundary) {
+  boundaries_[{boundary.move_sequence, get_engine_id(boundary.last_match_number)}] =
+      boundary.last_match_number;
 }
 
 void FirmHistory::copy_account(const FirmHistory& source, AccountId account_id) {
@@ -78,6 +98,7 @@ void FirmHistory::add_move(const AccountMove& move) {
   const auto next = std::ranges::lower_bound(moves, move.sequence, {}, &AccountMove::sequence);
   if (next == moves.end() || next->sequence != move.sequence) {
     moves.insert(next, move);
+    last_move_sequence_ = std::max(last_move_sequence_, move.sequence);
     account_ids_[move.previous_firm_id].insert(move.account_id);
     account_ids_[move.firm_id].insert(move.account_id);
   }

@@ -22,9 +22,16 @@ class FirmHistory {
   void apply_event(const StreamEvent& event);
   /// Appends the events that rebuild this object, in the same order on every host.
   void append_genesis_events(std::vector<GenesisEvent>& events) const;
+  void add_move(const AccountMove& move);
+  void add_boundary(const MoveBoundary& boundary);
   /// Adds what `source` has about `account_id`.
   void copy_account(const FirmHistory& source, AccountId account_id);
 
+  /// Returns them by account, then by sequence.
+  [[nodiscard]] std::vector<AccountMove> list_moves() const;
+  [[nodiscard]] std::vector<MoveBoundary> list_boundaries() const;
+  /// Returns 0 if there is none.
+  [[nodiscard]] Sequence get_last_move_sequence() const { return last_move_sequence_; }
   /// Returns the oldest first.
   [[nodiscard]] std::span<const AccountMove> get_moves(AccountId account_id) const;
   /// Returns the ascending accounts that have joined or left the firm by a recorded move.
@@ -37,13 +44,13 @@ class FirmHistory {
   [[nodiscard]] std::optional<FirmId> find_firm(AccountId account_id, std::size_t move_count) const;
 
  private:
-  void add_move(const AccountMove& move);
   [[nodiscard]] bool precedes_match(const AccountMove& move, MatchNumber match_number) const;
 
   boost::unordered_flat_map<AccountId, std::vector<AccountMove>> moves_;
   std::map<FirmId, std::set<AccountId>> account_ids_;
   /// Each MoveBoundary::last_match_number.
   std::map<std::pair<Sequence, EngineId>, MatchNumber> boundaries_;
+  Sequence last_move_sequence_{};
 };
 
 }  // namespace kestrel

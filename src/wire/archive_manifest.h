@@ -4,6 +4,7 @@
 
 #include "core/reference_data.h"
 #include "core/serialization.h"
+#include "wire/account_move.h"
 
 namespace kestrel {
 
@@ -50,13 +51,13 @@ struct ArchiveManifest {
     load_fields(bytes, manifest.genesis_id, manifest.coverage.sequence,
                 manifest.coverage.day_number, manifest.first_day, manifest.engine_count,
                 manifest.first_instruments, manifest.instruments, manifest.firm_names,
-                manifest.accounts, manifest.move_events);
+                manifest.accounts, manifest.moves, manifest.move_boundaries);
     return manifest;
   }
   [[nodiscard]] ByteBuffer encode() const {
     CheckpointWriter writer;
     save_fields(writer, genesis_id, coverage.sequence, coverage.day_number, first_day, engine_count,
-                first_instruments, instruments, firm_names, accounts, move_events);
+                first_instruments, instruments, firm_names, accounts, moves, move_boundaries);
     return writer.take_bytes();
   }
 
@@ -72,7 +73,8 @@ struct ArchiveManifest {
   std::vector<Instrument> instruments;        // Indexed by InstrumentId.
   std::vector<FirmName> firm_names;           // Indexed by FirmId.
   std::vector<Account> accounts;
-  std::vector<GenesisEvent> move_events;  // See FirmHistory.
+  std::vector<AccountMove> moves;  // See FirmHistory.
+  std::vector<MoveBoundary> move_boundaries;
 };
 
 /// Returns whether `genesis` derives directly from the state of `generation`.

@@ -83,7 +83,7 @@ def test_reused_account_id_shows_no_archived_order(start_archiving_cluster, tmp_
     assert desk.export_orders(*options) == rows
 
     restart_in_new_generation(cluster)
-    assert "account 1001 was not this firm's" in expect_refused_export(viewer)
+    assert viewer.export_orders(*options) == own_rows
     assert viewer.export_orders(*options, "--account-id=1") == own_rows
 
 

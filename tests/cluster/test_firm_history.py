@@ -11,6 +11,7 @@ from kestrel_client import RejectReason
 from support.cluster import kill_nodes
 from support.fix import Adapter, DropCopy
 from support.recovery import restore_backup, start_new_generation
+from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, SYMBOLS, open_session
 from support.waiting import wait_for_value
 from test_archives import add_engine
@@ -200,8 +201,22 @@ def test_archive_keeps_the_firm_of_a_move_that_a_restore_has_voided(cluster, des
     execute_match(cluster, 2)
     archive_day(desk)
     restore_backup(cluster, tmp_path / "backup")
-    rows = viewers["ALPHA"].export_orders("--generation=0", "--day-number=1")
-    assert list_quantities(rows) == [1, 1] * has_early_trade
+    expect_executions(desk, viewers, [1] * has_early_trade, [2], "--generation=0", "--day-number=1")
+
+
+def test_archive_keeps_its_firms_after_the_restore_of_another_branch(cluster, desk, viewers,
+                                                                     tmp_path):
+    execute_match(cluster, 1)
+    cluster.run_command("backup", tmp_path / "first")
+    desk.apply_action("account set-firm 1 BETA")
+    cluster.run_command("backup", tmp_path / "second")
+    restore_backup(cluster, tmp_path / "first")
+    desk.end_day()
+    desk.start_day()
+    execute_match(cluster, 2)
+    archive_day(desk)
+    restore_backup(cluster, tmp_path / "second")
+    expect_executions(desk, viewers, [2], [], "--generation=1", "--day-number=2")
 
 
 def test_history_outlasts_a_restore(cluster, desk, viewers, tmp_path):
@@ -225,3 +240,43 @@ def test_events_before_the_activation_stay_with_the_firm_that_then_has_them(clus
     execute_match(cluster, 3)
     expect_trades(desk, viewers, [3], [1, 2])
     expect_executions(desk, viewers, [3], [1, 2])
+
+
+def test_day_is_archived_after_many_moves(start_exchange, tmp_path):
+    account_ids = range(1, 60_001)
+    cluster = start_exchange(account_ids=account_ids)
+    desk = RiskDesk(cluster)
+    cluster.run_command("down")
+    start_new_generation(cluster)  # Any of its accounts may have traded, so each move is recorded.
+    path = tmp_path / "firms.csv"
+    for firm in FIRMS:
+        path.write_text("account_id,firm\n" + "".join(f"{key},{firm}\n" for key in account_ids))
+        desk.run_command("account import --update", path)
+    archive_day(desk)
+
+
+@pytest.mark.parametrize("command", ["account set-firm 1 BETA", "account import {path} --update"])
+def test_repeated_move_waits_for_the_first_ones_engines(cluster, desk, viewers, tmp_path, command):
+    path = tmp_path / "accounts.csv"
+    path.write_text("account_id,firm\n1,BETA\n")
+    command = command.format(path=path)
+    open_session(cluster, 1)
+    cluster.set_fault_rules("engine-0", {"sources": ["sequencer"], "drop": 1})
+    with desk.start_command(command) as first_command:
+        wait_for_value(lambda: desk.fetch_json("account show 1")["firm"], "BETA")
+        desk.run_command(command + " --timeout=1", expected_exit_code=2)
+        cluster.set_fault_rules("engine-0")
+        assert first_command.wait() == 0
+    desk.run_command(command)
+
+
+def test_new_firm_reads_no_earlier_amount(cluster, desk, viewers):
+    execute_match(cluster, 1)
+    old_sequence = desk.apply_action("account deposit 1 5")["sequence"]
+    new_sequence = desk.apply_action("account set-firm 1 BETA")["sequence"]
+    for command in "account balance 1 --sequence", "account positions 1 --sequence":
+        viewers["BETA"].expect_refusal("forbidden", command, old_sequence)
+        viewers["BETA"].run_command(command, new_sequence)
+        desk.run_command(command, old_sequence)
+    events = viewers["BETA"].fetch_json("account history 1")["events"]
+    assert [event["type"] for event in events] == ["firm_assigned"]

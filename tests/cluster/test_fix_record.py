@@ -11,6 +11,7 @@ from support.cluster import BUILD_DIRECTORY, run_program
 from support.fix import DropCopy, RawConnection, format_admin_urls, log_on, make_status_request
 from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.waiting import wait_for_value
+from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
 LONG_ID = "7c9e6679-7425-40de-944b-e07fc1f90ae7"
 SHARED_FIELDS = ["ExecType", "OrdStatus", "OrderID", "ClOrdID", "OrigClOrdID", "Symbol", "Side",
@@ -100,9 +101,9 @@ def test_drop_copy_has_the_trading_sessions_reports_and_only_the_firms(cluster, 
 
 
 @pytest.mark.parametrize("exchange_settings", [["max_rule_version=3"]])
-def test_drop_copy_reports_an_account_that_left_the_firm_before_the_activation(cluster, desk,
-                                                                               fix_adapter,
-                                                                               drop_copy):
+@pytest.mark.parametrize("is_activated", [False, True])
+def test_drop_copy_reports_an_account_that_left_the_firm_before_the_activation(
+        cluster, desk, fix_adapter, drop_copy, is_activated):
     desk.run_command("account create 5001 --firm ACME")
     copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
@@ -117,6 +118,9 @@ def test_drop_copy_reports_an_account_that_left_the_firm_before_the_activation(c
                     "login delete U00001", "firm create RIVAL", "account set-firm 1 RIVAL"]:
         desk.run_command(command)
     session.enter_order(1, client_order_id="second")
+    if is_activated:
+        set_max_rule_version(cluster, 255)
+        wait_for_activation(cluster, 4)
     drop_copy.start_process()
     copy = drop_copy.start_initiator("acme-copy").wait_for_logon()
     news = copy.expect_message(MsgType="B", Headline="history_unavailable")

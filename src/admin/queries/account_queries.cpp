@@ -108,6 +108,21 @@ void remove_previous_firms(Json& rows, std::string_view firm_name) {
   }
 }
 
+/// The amounts at another firm's sequences would show its trades and transfers.
+ApiResult<> check_past_membership(Call& call, Sequence sequence) {
+  if (!call.get_caller().has_firm() || !call.find_value<Sequence>("sequence")) {
+    return {};
+  }
+  bool was_own = false;
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    was_own = was_own_account(call.get_caller(), data.get_firm_history(), call.get_account_id(),
+                              sequence);
+  }));
+  return was_own ? ApiResult<>{}
+                 : make_api_error(kForbidden, "sequence: account {} was another firm's at {}",
+                                  call.get_account_id(), sequence);
+}
+
 }  // namespace
 
 ApiResult<Json> show_account(Call& call) {
@@ -188,6 +203,7 @@ ApiResult<Json> show_balance(Call& call) {
   const AccountLedger& ledger = snapshot->ledger;
   const Genesis& genesis = call.get_cluster().get_genesis();
   const Sequence sequence = call.find_value<Sequence>("sequence").value_or(snapshot->sequence);
+  KESTREL_RETURN_IF_ERROR(check_past_membership(call, sequence));
   const auto amounts = fetch_past_amounts(call.get_reader(), genesis, *snapshot, sequence);
   KESTREL_RETURN_IF_ERROR(amounts);
   const auto excess = fetch_excess_filled(call, ledger.account_id, amounts->filled, sequence);
@@ -219,6 +235,7 @@ ApiResult<Json> show_positions(Call& call) {
     return make_api_error(kNotRetained, "sequence: the start of day {} is unknown",
                           day->day_number);
   }
+  KESTREL_RETURN_IF_ERROR(check_past_membership(call, sequence));
   const auto table = fetch_positions(call, {day_start, sequence});
   KESTREL_RETURN_IF_ERROR(table);
   Json rows = Json::array();
@@ -256,7 +273,10 @@ ApiResult<Json> list_account_events(Call& call) {
                                 history->events);
     }
     for (const StreamEvent& event : history->events) {
-      rows.push_back(describe_history_row(event, data));
+      if (is_execution(event) || was_own_account(call.get_caller(), data.get_firm_history(),
+                                                 call.get_account_id(), event.sequence)) {
+        rows.push_back(describe_history_row(event, data));
+      }
     }
   };
   KESTREL_RETURN_IF_ERROR(

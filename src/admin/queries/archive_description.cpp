@@ -61,6 +61,29 @@ ApiResult<std::optional<std::string>> describe_late_breaks(Call& call, Sequence 
   return std::nullopt;
 }
 
+/// `current` can have moves of `generation` from after its archiving, and those of other branches.
+FirmHistory merge_firm_histories(const ArchiveManifest& manifest, const FirmHistory& current,
+                                 std::uint8_t generation) {
+  FirmHistory history;
+  for (const AccountMove& move : manifest.moves) {
+    history.add_move(move);
+  }
+  for (const MoveBoundary& boundary : manifest.move_boundaries) {
+    history.add_boundary(boundary);
+  }
+  for (const AccountMove& move : current.list_moves()) {
+    if (get_generation(move.sequence) == generation) {
+      history.add_move(move);
+    }
+  }
+  for (const MoveBoundary& boundary : current.list_boundaries()) {
+    if (get_generation(boundary.move_sequence) == generation) {
+      history.add_boundary(boundary);
+    }
+  }
+  return history;
+}
+
 }  // namespace
 
 ApiResult<ArchiveManifest> make_archive_manifest(Call& call, std::uint32_t day_number) {
@@ -77,7 +100,8 @@ ApiResult<ArchiveManifest> make_archive_manifest(Call& call, std::uint32_t day_n
     for (const Firm& firm : data.get_risk_settings().get_firms()) {
       manifest.firm_names.push_back(firm.name);
     }
-    data.get_firm_history().append_genesis_events(manifest.move_events);
+    manifest.moves = data.get_firm_history().list_moves();
+    manifest.move_boundaries = data.get_firm_history().list_boundaries();
   }));
   for (const AccountLedger& ledger : copy->ledgers) {
     manifest.accounts.push_back({ledger.account_id, ledger.firm_id});
@@ -118,66 +142,50 @@ ApiResult<std::optional<std::string>> describe_missing_day_end(Call& call, std::
   return describe_late_breaks(call, coverage->sequence);
 }
 
-FirmHistory load_firm_history(const ArchiveManifest& manifest) {
-  FirmHistory history;
-  for (const GenesisEvent& event : manifest.move_events) {
-    history.apply_event({.type = static_cast<EventType>(event.type), .body = event.body});
-  }
-  return history;
-}
-
-// The current history attributes an account's archived events correctly only if both give it the
-// same firm before its first recorded move. A restore can void an unrecorded move, too.
-ApiResult<std::vector<AccountId>> select_archived_accounts(Call& call,
-                                                           std::span<const AccountId> account_ids,
-                                                           std::uint8_t generation,
-                                                           const ArchiveManifest& manifest) {
+ApiResult<ArchivedFirm> fetch_archived_firm(Call& call, std::span<const AccountId> current_ids,
+                                            std::uint8_t generation,
+                                            const ArchiveManifest& manifest) {
   const Genesis& genesis = call.get_cluster().get_genesis();
-  const bool is_parent = is_parent_generation(genesis, generation);
-  if (!is_parent && !manifest.is_complete()) {
+  if (!manifest.is_complete() && !is_parent_generation(genesis, generation)) {
     return make_api_error(
         kNotRetained,
         "the archive of generation {} lacks its firms; the venue can export it by account",
         generation);
   }
-  std::map<AccountId, FirmName> first_firm_names;
+  const FirmName firm_name = call.get_value<FirmName>("firm");
+  ArchivedFirm firm;
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    for (const AccountId id : account_ids) {
-      const auto firm_id = data.get_firm_history().find_firm(id, 0);
-      first_firm_names[id] = firm_id ? data.get_risk_settings().get_firm(*firm_id).name
-                                     : call.get_value<FirmName>("firm");
+    firm.firm_id = data.get_risk_settings().find_firm(firm_name)->id;
+    if (manifest.is_complete()) {
+      firm.history = merge_firm_histories(manifest, data.get_firm_history(), generation);
+      return;
+    }
+    for (const GenesisAccount& account : genesis.accounts) {
+      if (std::ranges::binary_search(current_ids, account.id)) {
+        firm.account_ids.push_back(account.id);
+        firm.history.copy_account(data.get_firm_history(), account.id);
+      }
     }
   }));
-  std::set<AccountId> selected_ids;
-  if (is_parent) {
-    for (const GenesisAccount& account : genesis.accounts) {
-      if (first_firm_names.contains(account.id)) {
-        selected_ids.insert(account.id);
+  if (manifest.is_complete()) {
+    const auto& names = manifest.firm_names;
+    if (const auto name = std::ranges::find(names, firm_name); name != names.end()) {
+      firm.firm_id = static_cast<FirmId>(name - names.begin());
+    } else if (to_underlying(firm.firm_id) < names.size()) {
+      return ArchivedFirm{};  // Its id was another firm's, so a later generation has created it.
+    }
+    firm.account_ids = firm.history.list_moved_accounts(firm.firm_id);
+    for (const ArchiveManifest::Account& account : manifest.accounts) {
+      if (account.firm_id == firm.firm_id && firm.history.get_moves(account.id).empty()) {
+        firm.account_ids.push_back(account.id);
       }
     }
   }
-  const FirmHistory archived_history = load_firm_history(manifest);
-  for (const ArchiveManifest::Account& account : manifest.accounts) {
-    const auto entry = first_firm_names.find(account.id);
-    if (entry == first_firm_names.end()) {
-      continue;
-    }
-    const std::size_t firm_index =
-        to_underlying(archived_history.find_firm(account.id, 0).value_or(account.firm_id));
-    const bool has_same_firm =
-        firm_index < manifest.firm_names.size() && manifest.firm_names[firm_index] == entry->second;
-    if (!has_same_firm && is_parent) {
-      selected_ids.erase(account.id);
-    } else if (!has_same_firm) {
-      return make_api_error(
-          kNotRetained,
-          "account {} was not this firm's in generation {}; export the others by account",
-          account.id, generation);
-    } else if (!is_parent) {
-      selected_ids.insert(account.id);
-    }
+  if (const auto account_id = call.find_value<AccountId>("account_id")) {
+    std::erase_if(firm.account_ids, [&](AccountId id) { return id != *account_id; });
   }
-  return std::vector(selected_ids.begin(), selected_ids.end());
+  std::ranges::sort(firm.account_ids);
+  return firm;
 }
 
 }  // namespace kestrel::admin

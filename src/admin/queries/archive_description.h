@@ -20,13 +20,19 @@ namespace kestrel::admin {
 [[nodiscard]] ApiResult<std::optional<std::string>> describe_missing_day_end(
     Call& call, std::uint8_t generation, std::size_t engine_count, std::uint32_t day_number);
 
-[[nodiscard]] FirmHistory load_firm_history(const ArchiveManifest& manifest);
+/// What selects a firm's events in an earlier generation. A restore can void accounts, firms and
+/// moves, and give their ids to others, so only the firm's name is that of today.
+struct ArchivedFirm {
+  std::vector<AccountId> account_ids;  // Ascending.
+  FirmId firm_id{};                    // In `history`.
+  FirmHistory history;
+};
 
-/// Returns those of `account_ids`, which are from list_event_accounts for the argument "firm", that
-/// were the same accounts in the earlier `generation`: a restore voids accounts, whose ids another
-/// firm can then get. Both lists ascend. Fails if that is unknown for one of them.
-[[nodiscard]] ApiResult<std::vector<AccountId>> select_archived_accounts(
-    Call& call, std::span<const AccountId> account_ids, std::uint8_t generation,
-    const ArchiveManifest& manifest);
+/// For the arguments "firm" and "account_id". `current_ids` are what select_accounts gives for them
+/// today. Fails if the firm's accounts in `generation` are unknown.
+[[nodiscard]] ApiResult<ArchivedFirm> fetch_archived_firm(Call& call,
+                                                          std::span<const AccountId> current_ids,
+                                                          std::uint8_t generation,
+                                                          const ArchiveManifest& manifest);
 
 }  // namespace kestrel::admin

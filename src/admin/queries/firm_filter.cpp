@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "admin/queries/archive_description.h"
 #include "wire/trade_break.h"
 
 namespace kestrel::admin {
@@ -53,36 +52,46 @@ void remove_foreign_executions(const FirmHistory& history, FirmId firm_id,
   });
 }
 
+bool was_own_account(const Caller& caller, const FirmHistory& history, AccountId account_id,
+                     Sequence sequence) {
+  return !caller.has_firm() ||
+         history.find_firm(account_id, history.count_earlier_moves(account_id, sequence))
+                 .value_or(caller.firm_id) == caller.firm_id;
+}
+
 ApiResult<FirmFilter> FirmFilter::fetch(Call& call, std::vector<AccountId> account_ids,
-                                        std::span<const std::span<const OrderEvent>> event_lists,
-                                        const ArchiveManifest* manifest) {
-  const auto events = event_lists | std::views::join;
-  const FirmName firm_name = call.get_value<FirmName>("firm");
+                                        EventLists event_lists) {
   FirmFilter filter;
   filter.account_ids_ = std::move(account_ids);
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    filter.firm_id_ = data.get_risk_settings().find_firm(firm_name)->id;
-    for (const OrderEvent& event : events) {
+    filter.firm_id_ = data.get_risk_settings().find_firm(call.get_value<FirmName>("firm"))->id;
+    for (const OrderEvent& event : event_lists | std::views::join) {
       filter.history_.copy_account(data.get_firm_history(), event.account_id);
     }
   }));
-  if (manifest != nullptr) {
-    filter.archived_history_ = load_firm_history(*manifest);
-    if (const auto name = std::ranges::find(manifest->firm_names, firm_name);
-        name != manifest->firm_names.end()) {
-      filter.archived_firm_id_ = static_cast<FirmId>(name - manifest->firm_names.begin());
-    }
-  }
+  KESTREL_RETURN_IF_ERROR(filter.load_foreign_usernames(call, event_lists));
+  return filter;
+}
+
+ApiResult<FirmFilter> FirmFilter::fetch(Call& call, ArchivedFirm firm, EventLists event_lists) {
+  FirmFilter filter;
+  filter.account_ids_ = std::move(firm.account_ids);
+  filter.firm_id_ = firm.firm_id;
+  filter.history_ = std::move(firm.history);
+  KESTREL_RETURN_IF_ERROR(filter.load_foreign_usernames(call, event_lists));
+  return filter;
+}
+
+ApiResult<> FirmFilter::load_foreign_usernames(Call& call, EventLists event_lists) {
   std::map<Username, AccountId> labeled_account_ids;
-  for (const OrderEvent& event : events) {
-    if (is_label_of_earlier_rules(event) && filter.is_own_event(event)) {
+  for (const OrderEvent& event : event_lists | std::views::join) {
+    if (is_label_of_earlier_rules(event) && is_own_event(event)) {
       labeled_account_ids.emplace(event.label.username, event.account_id);
     }
   }
-  auto usernames = list_foreign_logins(call, labeled_account_ids);
-  KESTREL_RETURN_IF_ERROR(usernames);
-  filter.foreign_usernames_ = std::move(*usernames);
-  return filter;
+  return list_foreign_logins(call, labeled_account_ids).map([this](std::set<Username> usernames) {
+    foreign_usernames_ = std::move(usernames);
+  });
 }
 
 bool FirmFilter::is_selected(const OrderEvent& event) const {
@@ -96,10 +105,6 @@ bool FirmFilter::is_own_event(const OrderEvent& event) const {
     return false;
   }
   const std::size_t move_count = count_earlier_moves(history_, event);
-  if (const std::size_t archived_count = count_earlier_moves(archived_history_, event);
-      archived_count > move_count) {
-    return archived_history_.find_firm(event.account_id, archived_count) == archived_firm_id_;
-  }
   return history_.find_firm(event.account_id, move_count).value_or(firm_id_) == firm_id_;
 }
 

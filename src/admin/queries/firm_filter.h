@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "admin/api/call.h"
+#include "admin/queries/archive_description.h"
 #include "stream/firm_history.h"
-#include "wire/archive_manifest.h"
 #include "wire/order_record.h"
 
 // The argument "firm" selects the events that were made under that firm; see FirmHistory.
@@ -25,26 +25,31 @@ namespace kestrel::admin {
 void remove_foreign_executions(const FirmHistory& history, FirmId firm_id,
                                std::vector<StreamEvent>& events);
 
+/// Returns whether the caller's firm, which has the account now, also had it at `sequence`.
+[[nodiscard]] bool was_own_account(const Caller& caller, const FirmHistory& history,
+                                   AccountId account_id, Sequence sequence);
+
 /// Selects among order events that have been read. Without the argument "firm", it selects all.
 class FirmFilter {
  public:
+  using EventLists = std::span<const std::span<const OrderEvent>>;
+
   /// `account_ids` are from list_event_accounts, at a sequence from after the events were read.
-  /// `manifest` is that of the events' generation, or null for the current one.
-  [[nodiscard]] static ApiResult<FirmFilter> fetch(
-      Call& call, std::vector<AccountId> account_ids,
-      std::span<const std::span<const OrderEvent>> event_lists, const ArchiveManifest* manifest);
+  [[nodiscard]] static ApiResult<FirmFilter> fetch(Call& call, std::vector<AccountId> account_ids,
+                                                   EventLists event_lists);
+  /// For the events of an earlier generation.
+  [[nodiscard]] static ApiResult<FirmFilter> fetch(Call& call, ArchivedFirm firm,
+                                                   EventLists event_lists);
 
   [[nodiscard]] bool is_selected(const OrderEvent& event) const;
 
  private:
+  [[nodiscard]] ApiResult<> load_foreign_usernames(Call& call, EventLists event_lists);
   [[nodiscard]] bool is_own_event(const OrderEvent& event) const;
 
   std::optional<std::vector<AccountId>> account_ids_;
   FirmId firm_id_{};
   FirmHistory history_;  // Of the events' accounts.
-  /// It also has the moves that a restore has voided, and can have other ids for the firms.
-  FirmHistory archived_history_;
-  std::optional<FirmId> archived_firm_id_;
   std::set<Username> foreign_usernames_;
 };
 

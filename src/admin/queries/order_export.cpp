@@ -125,7 +125,8 @@ class OrderExport {
   const bool is_following_ = call_.find_value<bool>("follow").value_or(false);
   const TradeFormat format_ =
       static_cast<TradeFormat>(call_.find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}));
-  std::optional<ArchiveManifest> manifest_;  // Of an earlier generation.
+  std::optional<ArchiveManifest> manifest_;    // Of an earlier generation.
+  std::optional<ArchivedFirm> archived_firm_;  // Likewise, with the argument "firm".
   ExportCursor cursor_;
   std::optional<OrderFormatter> formatter_;
   std::string rows_;
@@ -149,10 +150,9 @@ ApiResult<OrderPage> OrderExport::read_page() {
     auto account_ids = select_accounts(call_, Membership::kCurrentOrFormer, *sequence);
     KESTREL_RETURN_IF_ERROR(account_ids);
     if (call_.find_value<FirmName>("firm") && manifest_) {
-      auto archived_ids =
-          select_archived_accounts(call_, account_ids->value(), cursor_.generation, *manifest_);
-      KESTREL_RETURN_IF_ERROR(archived_ids);
-      *account_ids = std::move(*archived_ids);
+      auto firm = fetch_archived_firm(call_, account_ids->value(), cursor_.generation, *manifest_);
+      KESTREL_RETURN_IF_ERROR(firm);
+      *account_ids = archived_firm_.emplace(std::move(*firm)).account_ids;
     }
     KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
       formatter_.emplace(format_, manifest_ ? manifest_->instruments : data.get_instruments(),
@@ -407,11 +407,13 @@ ApiResult<FirmFilter> OrderExport::fetch_filter(
       std::ranges::all_of(event_lists, &std::span<const OrderEvent>::empty)) {
     return FirmFilter{};
   }
+  if (archived_firm_) {
+    return FirmFilter::fetch(call_, std::move(*archived_firm_), event_lists);
+  }
   auto account_ids = call_.begin_read().and_then(
       std::bind_front(select_accounts, std::ref(call_), Membership::kCurrentOrFormer));
   KESTREL_RETURN_IF_ERROR(account_ids);
-  return FirmFilter::fetch(call_, std::move(**account_ids), event_lists,
-                           manifest_ ? &*manifest_ : nullptr);
+  return FirmFilter::fetch(call_, std::move(**account_ids), event_lists);
 }
 
 void OrderExport::merge_pages(const std::vector<std::optional<EventPage>>& pages,

@@ -111,8 +111,11 @@ ApiResult<OrderPage> export_orders_with_account_hash(Call& call) {
   auto page = export_orders(call);
   const Caller& caller = call.get_caller();
   if (!page || !caller.has_firm() || call.find_value<AccountId>("account_id") ||
-      !call.find_value<bool>("follow").value_or(false) ||
-      call.get_cluster().get_rule_version() >= RuleVersion::kRelease041) {
+      !call.find_value<bool>("follow").value_or(false)) {
+    return page;
+  }
+  if (call.get_cluster().get_rule_version() >= RuleVersion::kRelease041) {
+    page->account_hash = "final";
     return page;
   }
   // The directory is at least as new as the accounts that the page has selected.

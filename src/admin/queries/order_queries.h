@@ -21,7 +21,7 @@ ApiResult<Json> show_record_coverage(Call& call);
 ApiResult<Json> archive_record(Call& call);
 ApiResult<OrderPage> export_orders(Call& call);
 /// Before RuleVersion::kRelease041, an account that leaves a firm takes its events along. This lets
-/// a drop copy notice that.
+/// a drop copy notice that. The hash "final" asks for one last comparison.
 ApiResult<OrderPage> export_orders_with_account_hash(Call& call);
 
 }  // namespace kestrel::admin

@@ -233,17 +233,17 @@ void DropCopySession::poll_call() {
   }
 }
 
-// The record selects the firm's current accounts, so the others' unsent events are lost to it.
+// Before RuleVersion::kRelease041, an account takes its events along to another firm.
 void DropCopySession::on_accounts_changed(FirmAccounts accounts) {
   constexpr std::size_t kMaxIdsPerNews = 100;
   for (std::span<const AccountId> ids = accounts.removed_ids; !ids.empty();) {
     const auto part = ids.first(std::min(ids.size(), kMaxIdsPerNews));
     ids = ids.subspan(part.size());
-    engine_.send_report(
-        make_news("history_unavailable",
-                  fmt::format("these accounts have left the firm, and no further event of theirs "
-                              "follows, also from before that: {}",
-                              fmt::join(part, " "))));
+    engine_.send_report(make_news(
+        "history_unavailable",
+        fmt::format("these accounts have left the firm, and their unsent events may have gone "
+                    "to their new one: {}",
+                    fmt::join(part, " "))));
   }
   const auto update_rows = [&](const char* sql, const auto& ids, const auto& skipped_ids) {
     for (const AccountId id : ids) {

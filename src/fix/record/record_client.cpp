@@ -229,7 +229,9 @@ RecordResult<RecordedPage> RecordClient::fetch_followed_page(int generation,
 
 RecordResult<RecordedPage> RecordClient::add_changed_accounts(const FirmAccounts& previous,
                                                               RecordedPage page) {
-  if (page.account_hash.empty() || page.account_hash == previous.hash) {
+  const bool is_final = page.account_hash == "final";  // No later move takes events along.
+  if (page.account_hash.empty() || page.account_hash == previous.hash ||
+      (is_final && previous.ids.empty())) {
     return page;
   }
   auto accounts =
@@ -255,6 +257,9 @@ RecordResult<RecordedPage> RecordClient::add_changed_accounts(const FirmAccounts
     if (!status) {
       accounts->removed_ids.push_back(id);
     }
+  }
+  if (is_final) {
+    accounts->ids.clear();
   }
   page.changed_accounts = std::move(*accounts);
   return page;
