@@ -32,7 +32,9 @@ std::vector<AccountMove> FirmHistory::list_moves() const {
   for (const auto& [account_id, moves] : moves_) {
     all_moves.insert(all_moves.end(), moves.begin(), moves.end());
   }
-  std::ranges::stable_sort(all_moves, {}, &AccountMove::account_id);
+  std::ranges::sort(all_moves, {}, [](const AccountMove& move) {
+    return std::pair{move.account_id, move.sequence};
+  });
   return all_moves;
 }
 

@@ -20,7 +20,7 @@ from support.fix import (Adapter, DropCopy, RawConnection, check_fields, log_on,
 from support.recovery import resume_market, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, SYMBOLS, open_session, send_login
-from support.waiting import TIMEOUT_SECONDS, wait_until
+from support.waiting import TIMEOUT_SECONDS, sleep_until, wait_until
 from test_slow_disks import stall_disks
 from test_tls import TLS_PORTS, write_certificate
 
@@ -219,15 +219,16 @@ def test_label_of_a_refused_order_names_no_order_of_the_next_session(cluster, de
     with contextlib.closing(Adapter(cluster)) as adapter:
         trader = log_on(adapter)
         trader.enter_order("first")
-        cluster.set_fault_rules("sequencer", {"sources": ["gateway"], "drop": 1})
+        cluster.gateways[0].set_fault_rules({"delay_ms": 20})  # Lengthens the wait for the grant.
         session = send_login(cluster)
-        for index in range(10):
-            trader.send_message(make_order(f"refused-{index}", OrderQty=FULL_QUANTITY + 1))
-            trader.expect_message(ExecType=8)
-        cluster.set_fault_rules("sequencer")
+        with contextlib.suppress(ConnectionError):  # The login ends the FIX session.
+            for index in range(100):
+                trader.send_message(make_order(f"refused-{index}", OrderQty=FULL_QUANTITY + 1))
+                sleep_until(time.monotonic() + 0.002)
+        cluster.gateways[0].set_fault_rules()
         session.expect_login()
         session.receive_restatement()
-        for _ in range(10):
+        for _ in range(100):
             session.enter_order(1)
     assert [row["label"] for row in desk.export_orders() if row["label"]] == ["first"]
 
