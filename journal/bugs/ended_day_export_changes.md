@@ -1,17 +1,18 @@
 # Two order exports of one closed day differ
 
-Status: open. The export warns that it is not final, and its rows can still grow.
+Status: fixed.
 
 Found by: a model tester.
 
-Symptom: A break after `day end` added two rows, and the earlier export had not said that it was not final.
+Symptom: A break after `day end` added two rows, and the earlier export had exited with 0.
 
-Cause: A trade can be broken until the next `day start`, and the break's events belong to the closed day.
+Cause: A trade can be broken until the next `day start`, and the break's events belong to the closed day. So do the engines' rejects of late requests.
 
-Fix: None yet. The last page of an export that has not reached the next day's start at every engine has a `Kestrel-Warning`, which the command prints.
-Equal bytes would need one of three breaks of a released behavior: refusing the export after `day end`, refusing the trade break, or moving its
-events to the next day.
+Fix: The export of an ended day gets `wrong_market_phase` until the next day starts. `--follow` waits for that, and `--allow-gaps` exports the rows so far, with a warning.
 
-Test: `test_exports_of_an_ended_day_are_identical` is an expected failure. The warning has `test_export_says_that_a_day_is_not_final_until_the_next_one_starts`.
+A warning alone was the first fix, and left the exit code 0. Refusing the break would not stop the rejects. Moving these events to the next day would leave them without a day before a new
+generation, and put a break in another day than the trade export has it.
 
-Cost: None.
+Test: `test_export_of_an_ended_day_is_refused_until_nothing_can_change_it`.
+
+Cost: A job that exports after `day end` must run after the next `day start`, or pass one of those options.

@@ -1,6 +1,7 @@
 #include "record/record_reader.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::record {
 namespace {
@@ -128,7 +129,7 @@ Result<EventPage> RecordReader::describe_gap(const FileView& view, const RecordQ
 
 Result<EventPage> RecordReader::list_open_orders(const RecordQuery& query,
                                                  std::span<const AccountId> account_ids,
-                                                 std::uint64_t readable_index) {
+                                                 std::uint64_t readable_index, std::size_t limit) {
   const auto view = store_.list_local_files(readable_index).map([this](RecordFiles files) {
     return FileView{node_.genesis.generation, std::move(files)};
   });
@@ -150,10 +151,20 @@ Result<EventPage> RecordReader::list_open_orders(const RecordQuery& query,
     replay.trim_events({kNoLastIndex}, kKeptEventCount + kMaxScannedEventCount);
   }
   EventPage page{{.status = PageStatus::kComplete}};
-  for (const AccountId account_id : account_ids) {
-    const std::vector<OrderEvent> orders = replay.get_engine().list_open_orders(account_id);
-    page.rows.insert(page.rows.end(), orders.begin(), orders.end());
+  const Engine& engine = replay.get_engine();
+  std::uint64_t count = 0;
+  for (const AccountId account_id : account_ids | std::views::reverse) {
+    count += engine.get_account_totals(account_id).open_order_count;
+    if (page.rows.size() < limit) {
+      std::vector<OrderEvent> orders = engine.list_open_orders(account_id);
+      const auto end =
+          orders.begin() +
+          std::ssize(std::span{orders}.first(std::min(orders.size(), limit - page.rows.size())));
+      std::ranges::nth_element(orders, end, std::greater{}, &OrderEvent::order_id);
+      page.rows.insert(page.rows.end(), orders.begin(), end);
+    }
   }
+  page.header.next_position.ordinal = count - page.rows.size();
   return page;
 }
 

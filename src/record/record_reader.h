@@ -22,10 +22,11 @@ class RecordReader {
   [[nodiscard]] Result<EventPage> read_events(RecordQuery query,
                                               std::span<const AccountId> account_ids,
                                               std::uint64_t readable_index);
-  /// Returns the orders that are open at `query.last_index` or a later one.
+  /// Returns the orders that are open at `query.last_index` or a later one: the last `limit`, by
+  /// account and order id. The ordinal of the page's `next_position` counts the others.
   [[nodiscard]] Result<EventPage> list_open_orders(const RecordQuery& query,
                                                    std::span<const AccountId> account_ids,
-                                                   std::uint64_t readable_index);
+                                                   std::uint64_t readable_index, std::size_t limit);
   [[nodiscard]] Result<std::vector<RecordRange>> list_ranges(std::uint64_t readable_index);
   /// Returns an index through which the log has all of the day, or else `readable_index`.
   [[nodiscard]] Result<std::uint64_t> find_day_end(std::uint32_t day_number,

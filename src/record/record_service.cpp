@@ -62,12 +62,16 @@ std::string encode_value(const WireValue auto& value) {
   return encode_record_body(value, std::vector<AccountId>{});
 }
 
+template <std::integral Number>
+Number get_query_number(const ReceivedRequest& request, const char* name, Number default_value) {
+  const std::string text = request.get_query_value(name);
+  std::from_chars(text.data(), text.data() + text.size(), default_value);
+  return default_value;
+}
+
 /// A replica of 0.4.0 sends no `generation`, and means the current one.
 std::uint8_t get_requested_generation(const ReceivedRequest& request, const Genesis& genesis) {
-  const std::string text = request.get_query_value("generation");
-  std::uint8_t generation = genesis.generation;
-  std::from_chars(text.data(), text.data() + text.size(), generation);
-  return generation;
+  return get_query_number(request, "generation", genesis.generation);
 }
 
 class HttpPeer final : public RecordPeer {
@@ -246,9 +250,10 @@ Result<std::string> RecordService::serve_page(const ReceivedRequest& request, bo
   }
   const auto index = wait_for_readable_index(body->header);
   KESTREL_RETURN_IF_ERROR(index);
+  const std::size_t limit = get_query_number(request, "limit", SIZE_MAX);  // 0.4.0 sends none.
   const std::scoped_lock lock{reader_mutex_};
   return call_with_retries([&] {
-           return is_open_orders ? reader_.list_open_orders(body->header, body->rows, *index)
+           return is_open_orders ? reader_.list_open_orders(body->header, body->rows, *index, limit)
                                  : reader_.read_events(body->header, body->rows, *index);
          })
       .map([&](EventPage page) { return encode_event_page(std::move(page), body->header); });
@@ -367,7 +372,10 @@ void RecordService::run_maintenance(const std::stop_token& stop_token) {
     }
     lock.unlock();
     store_->enforce_limit();
-    store_->spill_files(std::bind_front(&RecordService::poll_long_task, this, stop_token));
+    // Release 0.4.0 does not read those files, and can return until the activation.
+    if (runtime_.get_context().versions->get_active_version() >= RuleVersion::kRelease041) {
+      store_->spill_files(std::bind_front(&RecordService::poll_long_task, this, stop_token));
+    }
     if (read_clocks().monotonic >= repair_time) {
       store_->retry_unreadable_files();
       repair_from_peers(stop_token);

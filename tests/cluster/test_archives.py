@@ -20,7 +20,7 @@ def archive_day(desk):
     day_number = desk.fetch_json("day show")["day_number"]
     desk.end_day()
     desk.run_command("orders archive --day-number", day_number)
-    return desk.export_orders("--day-number", day_number)
+    return desk.export_orders("--allow-gaps", "--day-number", day_number)  # It is not final.
 
 
 def execute_match(cluster, symbol=SYMBOLS[0]):
@@ -205,29 +205,17 @@ def test_archives_on_each_host_survive_the_replacement_of_all_hosts(init_exchang
     assert desk.export_orders() == third_rows
 
 
-def test_export_says_that_a_day_is_not_final_until_the_next_one_starts(start_exchange):
+def test_export_of_an_ended_day_is_refused_until_nothing_can_change_it(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
     match_number = execute_match(cluster)
     desk.end_day()
-    assert "day 1 is not final" in desk.run_command("orders export").stderr
+    assert "day 1 is not final" in desk.run_command("orders export", expected_exit_code=1).stderr
+    assert "day 1 is not final" in desk.run_command("orders export --allow-gaps").stderr
     desk.run_command("trades break", match_number, "--reason=error")
     desk.start_day()
     result = desk.run_command("orders export --day-number=1")
     assert "final" not in result.stderr and result.stdout.count(",broken,") == 2
-
-
-@pytest.mark.xfail(reason="ended_day_export_changes: a break's events belong to the closed day",
-                   strict=True, raises=pytest.fail.Exception)
-def test_exports_of_an_ended_day_are_identical(start_exchange):
-    cluster = start_exchange()
-    desk = RiskDesk(cluster)
-    match_number = execute_match(cluster)
-    desk.end_day()
-    first_export = desk.run_command("orders export").stdout
-    desk.run_command("trades break", match_number, "--reason=error")
-    if desk.run_command("orders export").stdout != first_export:
-        pytest.fail("a break has added rows to the export of an ended day")
 
 
 def test_archiving_of_an_earlier_day_proves_nothing_about_a_later_one(start_archiving_cluster):
@@ -270,7 +258,6 @@ def test_later_archiving_does_not_hide_a_late_break(start_exchange, trigger):
         pytest.fail("the export has neither the break nor a gap")
 
 
-@pytest.mark.xfail(reason="later_archiving_hides_late_break", raises=AssertionError, strict=True)
 def test_first_manifest_covers_the_days_that_an_earlier_release_archived(
         start_archiving_cluster, tmp_path):
     cluster = start_archiving_cluster()

@@ -273,7 +273,7 @@ def test_full_record_loses_no_event_while_the_archive_has_room(start_exchange):
     wait_for_value(lambda: fetch_replica_field(desk, "state"), ["on"] * 3)
     wait_until(lambda: fetch_replica_field(desk, "bytes")[0] - measure_overflow() < quota_size)
     desk.end_day()
-    rows = desk.export_orders()
+    rows = desk.export_orders("--allow-gaps")  # It is not final.
     check_complete_export(rows, session)
 
     node = cluster.nodes["engine-0-0"]
@@ -322,18 +322,18 @@ def test_archived_day_stays_readable_without_any_replicas_files(cluster, desk):
     assert "has not ended" in desk.expect_refusal("invalid_argument",
                                                   "orders archive --day-number 1")
     desk.end_day()
-    rows = desk.export_orders()
+    rows = desk.export_orders("--allow-gaps")  # It is not final.
     check_complete_export(rows, session)
 
     archive_path = cluster.directory / "archive"
     archive_path.write_text("not a directory")
     desk.expect_refusal("archive_failed", "orders archive --day-number 1")
     assert min(cluster.fetch_metrics("engine-0", "record_bytes")) > 0
-    assert desk.export_orders() == rows
+    assert desk.export_orders("--allow-gaps") == rows
     archive_path.unlink()
     desk.fetch_json("orders archive --day-number 1")
     assert not list(cluster.directory.glob("data/engine-0-*/record/*/*"))
-    assert desk.export_orders() == rows
+    assert desk.export_orders("--allow-gaps") == rows
     assert desk.fetch_audit_records()[-1]["action"] == "orders archive"
 
     cluster.run_command("down")

@@ -109,6 +109,19 @@ ApiResult<ArchiveManifest> make_archive_manifest(Call& call, std::uint32_t day_n
   return manifest;
 }
 
+bool has_undescribed_days(Call& call, std::size_t engine_count) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  const auto coverage =
+      fetch_least_coverage(*deployment, call.get_cluster().get_genesis().generation, engine_count);
+  const auto has_files = [&](std::size_t replica_index) {
+    const auto reply = EngineRecord{*deployment, EngineId{}}.call_replica<RecordUsage, RecordRange>(
+        replica_index, kRecordRangesPath);
+    return !reply || reply->header.archived_size > 0;
+  };
+  return coverage.value_or(ArchiveCoverage{}) == ArchiveCoverage{} &&
+         std::ranges::any_of(map_in_parallel(kReplicaCount, has_files), std::identity{});
+}
+
 ApiResult<ArchiveManifest> fetch_archive_manifest(const Deployment& deployment,
                                                   std::uint8_t generation) {
   std::optional<Error> error;

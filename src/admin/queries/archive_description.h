@@ -35,4 +35,8 @@ struct ArchivedFirm {
                                                           std::uint8_t generation,
                                                           const ArchiveManifest& manifest);
 
+/// Returns whether the current generation's archive has files of which no manifest gives the days,
+/// as release 0.4.0 leaves it.
+[[nodiscard]] bool has_undescribed_days(Call& call, std::size_t engine_count);
+
 }  // namespace kestrel::admin

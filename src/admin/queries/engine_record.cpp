@@ -77,14 +77,15 @@ ApiResult<std::uint64_t> EngineRecord::fetch_readable_index() {
 }
 
 ApiResult<EngineRecord::EventPage> EngineRecord::fetch_page(
-    const char* path, RecordQuery query, const std::vector<AccountId>& account_ids) {
+    const std::string& target, RecordQuery query, const std::vector<AccountId>& account_ids,
+    Duration timeout) {
   query.accepts_whole_events = true;
   const std::string body = encode_record_body(query, account_ids);
   RecordPage gap{.next_position = {kNoLastIndex}, .status = PageStatus::kMissing};
   std::vector<std::string> errors;
   for (std::uint8_t count = 0; count < kReplicaCount;
        ++count, replica_index_ = (replica_index_ + 1) % kReplicaCount) {
-    const auto reply = send_request(replica_index_, path, body, kQueryTimeout);
+    const auto reply = send_request(replica_index_, target, body, timeout);
     auto page = reply ? decode_event_page(*reply) : std::nullopt;
     if (!page) {
       errors.push_back(reply ? fmt::format("a page of {} bytes is malformed", reply->size())

@@ -27,8 +27,9 @@ class EngineRecord {
   [[nodiscard]] ApiResult<std::uint64_t> fetch_readable_index();
 
   /// The page is kMissing only if every replica has said so. It then has the shortest gap.
-  [[nodiscard]] ApiResult<EventPage> fetch_page(const char* path, RecordQuery query,
-                                                const std::vector<AccountId>& account_ids);
+  [[nodiscard]] ApiResult<EventPage> fetch_page(const std::string& target, RecordQuery query,
+                                                const std::vector<AccountId>& account_ids,
+                                                Duration timeout = kQueryTimeout);
 
   /// A non-empty `body` makes it a POST.
   template <WireValue Header, WireValue Row>

@@ -253,6 +253,15 @@ ApiResult<> OrderExport::start_cursor() {
   cursor_ = {static_cast<std::uint8_t>(generation_), day_number, Sequence{},
              std::vector<EngineCursor>(engine_count)};
   const bool is_current = day_number == market.day_number && generation_ == genesis_.generation;
+  // It would look complete. The export of an open day is understood to be a part.
+  const bool has_generation_gap = generation_ > 0 && day_number == genesis_.market.day_number;
+  if (is_current && market.phase != MarketPhase::kOpen && !is_following_ && !has_generation_gap &&
+      !call_.find_value<bool>("allow_gaps").value_or(false)) {
+    return make_api_error(get_error_kind(RequestStatus::kWrongMarketPhase),
+                          "day {} is not final, because a trade break can add rows until the next "
+                          "day starts; allow_gaps exports its rows so far",
+                          day_number);
+  }
   for (const auto& result : map_in_parallel(engine_count, [&](std::size_t index) {
          EngineRecord record = get_record(index);
          ApiResult<std::uint64_t> last_index = kNoLastIndex;

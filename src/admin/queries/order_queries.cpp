@@ -15,6 +15,13 @@ namespace {
 constexpr Duration kGatewayTimeout = 1s;
 constexpr Duration kReplayTimeout = 20s;
 constexpr std::uint32_t kDefaultRejectCount = 100;
+/// So many rows take the admin node over half a minute and 1.6 GB.
+constexpr std::size_t kMaxOpenOrderCount = 1'000'000;
+
+struct OpenOrders {
+  std::vector<OrderEvent> rows;  // At least the last ones that were asked for, by account and id.
+  std::uint64_t count = 0;       // Of all.
+};
 
 ApiResult<MarketState> fetch_market_state(Call& call) {
   MarketState market;
@@ -23,19 +30,40 @@ ApiResult<MarketState> fetch_market_state(Call& call) {
       .map([&](Sequence) { return market; });
 }
 
-ApiResult<std::vector<OrderEvent>> fetch_open_orders(const Call& call, EngineRecord record,
-                                                     const std::vector<AccountId>& account_ids) {
+// The first query loads a checkpoint, which takes seconds for a large book.
+ApiResult<EngineRecord::EventPage> fetch_open_order_page(const Call& call, EngineRecord record,
+                                                         const std::vector<AccountId>& account_ids,
+                                                         std::size_t limit) {
   const auto index = record.fetch_current_index();
   KESTREL_RETURN_IF_ERROR(index);
+  const std::string target = fmt::format("{}?limit={}", kRecordOpenOrdersPath, limit);
   while (call.get_age() < kReplayTimeout) {
-    auto page = record.fetch_page(kRecordOpenOrdersPath, {.last_index = *index}, account_ids);
-    KESTREL_RETURN_IF_ERROR(page);
-    if (page->header.status == PageStatus::kComplete) {
-      return std::move(page->rows);
+    auto page = record.fetch_page(target, {.last_index = *index}, account_ids, kReplayTimeout);
+    if (!page || page->header.status == PageStatus::kComplete) {
+      return page;
     }
   }
   return make_api_error(kUnavailable, "{} is still replaying its log",
                         format_node_name(record.get_node_id(record.get_replica_index())));
+}
+
+ApiResult<OpenOrders> fetch_open_orders(const Call& call, std::size_t engine_count,
+                                        const std::vector<AccountId>& account_ids,
+                                        std::size_t limit) {
+  const auto deployment = call.get_cluster().load_current_deployment();
+  OpenOrders orders;
+  for (const auto& page : map_in_parallel(engine_count, [&](std::size_t index) {
+         return fetch_open_order_page(call, {*deployment, static_cast<EngineId>(index)},
+                                      account_ids, limit);
+       })) {
+    KESTREL_RETURN_IF_ERROR(page);
+    orders.rows.insert(orders.rows.end(), page->rows.begin(), page->rows.end());
+    orders.count += page->rows.size() + page->header.next_position.ordinal;
+  }
+  std::ranges::sort(orders.rows, {}, [](const OrderEvent& order) {
+    return std::pair{order.account_id, order.order_id};
+  });
+  return orders;
 }
 
 /// Appends the gaps that no range of `ranges` covers.
@@ -139,35 +167,40 @@ ApiResult<Json> list_open_orders(Call& call) {
   }
   const auto market = fetch_market_state(call);
   KESTREL_RETURN_IF_ERROR(market);
-  const auto deployment = call.get_cluster().load_current_deployment();
-  std::vector<OrderEvent> orders;
-  for (const auto& part : map_in_parallel(market->engine_count, [&](std::size_t index) {
-         return fetch_open_orders(call, {*deployment, static_cast<EngineId>(index)}, **account_ids);
-       })) {
-    KESTREL_RETURN_IF_ERROR(part);
-    orders.insert(orders.end(), part->begin(), part->end());
+  // One query serves a usual list, and tells the size of a large one.
+  constexpr std::size_t kFirstLimit = 50'000;
+  const std::size_t limit = call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX);
+  auto orders =
+      fetch_open_orders(call, market->engine_count, **account_ids, std::min(limit, kFirstLimit));
+  KESTREL_RETURN_IF_ERROR(orders);
+  if (std::min<std::uint64_t>(limit, orders->count) > kMaxOpenOrderCount) {
+    return make_api_error(kInvalidArgument,
+                          "{} orders are open, and a list has at most {}; pass a limit, or list "
+                          "each account",
+                          orders->count, kMaxOpenOrderCount);
   }
-  if (call.get_caller().has_firm() && !orders.empty()) {  // An account can have left since.
+  if (limit > kFirstLimit && orders->count > orders->rows.size()) {
+    orders = fetch_open_orders(call, market->engine_count, **account_ids, limit);
+    KESTREL_RETURN_IF_ERROR(orders);
+  }
+  if (call.get_caller().has_firm() && orders->count > 0) {  // An account can have left since.
     const auto remaining_ids = select_current_accounts();
     KESTREL_RETURN_IF_ERROR(remaining_ids);
-    std::erase_if(orders, [&](const OrderEvent& order) {
-      return !std::ranges::binary_search(**remaining_ids, order.account_id);
-    });
+    if (!std::ranges::includes(**remaining_ids, **account_ids)) {
+      return Call::retry_later();
+    }
   }
-  std::ranges::sort(orders, {}, [](const OrderEvent& order) {
-    return std::pair{order.account_id, order.order_id};
-  });
   std::vector<Instrument> instruments;
   KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
     instruments.assign(data.get_instruments().begin(), data.get_instruments().end());
   }));
-  Json result{{"open_order_count", orders.size()}, {"orders", Json::array()}};
-  const std::size_t limit = call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX);
-  for (const OrderEvent& order : std::span{orders}.last(std::min(limit, orders.size()))) {
+  Json result{{"open_order_count", orders->count}, {"orders", Json::array()}};
+  const std::span<const OrderEvent> rows = orders->rows;
+  for (const OrderEvent& order : rows.last(std::min(limit, rows.size()))) {
     result["orders"].push_back(
         describe_open_order(order, instruments.at(to_underlying(order.instrument_id))));
   }
-  if (orders.size() > limit) {
+  if (orders->count > limit) {
     result["truncated"] = true;
   }
   return result;
@@ -292,7 +325,7 @@ ApiResult<Json> show_record_coverage(Call& call) {
 }
 
 ApiResult<Json> archive_record(Call& call) {
-  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  auto day_number = call.find_value<std::uint32_t>("day_number");
   if (!day_number) {
     return make_api_error(kInvalidArgument, "day_number is required");
   }
@@ -303,6 +336,10 @@ ApiResult<Json> archive_record(Call& call) {
   if (*day_number < first_day || *day_number > last_day) {
     return make_api_error(kInvalidArgument, "day_number: day {} {}", *day_number,
                           *day_number > last_day ? "has not ended" : "precedes this generation");
+  }
+  // A manifest denies every day after its own.
+  if (*day_number < last_day && has_undescribed_days(call, market->engine_count)) {
+    day_number = last_day;
   }
   auto manifest = make_archive_manifest(call, *day_number).map(&ArchiveManifest::encode);
   KESTREL_RETURN_IF_ERROR(manifest);
