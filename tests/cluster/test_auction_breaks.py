@@ -5,7 +5,7 @@ import pytest
 from kestrel_client import Executed
 from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
-from support.session import SYMBOLS, open_session
+from support.session import LARGE_ACCOUNT_IDS, SYMBOLS, open_session
 from support.waiting import wait_for_value
 
 
@@ -50,3 +50,14 @@ def test_wholly_broken_large_auction_is_not_the_last_trade(cluster):
     run_auction(cluster, SYMBOLS[0], 3)
     break_trades(cluster, run_auction(cluster, SYMBOLS[0], 130))
     wait_for_value(lambda: fetch_last_trades(cluster)[0], ("100.0000", 3))
+
+
+def test_break_of_an_auction_that_the_feed_no_longer_lists_changes_no_other(cluster):
+    def fetch_oldest_trade():
+        return RiskDesk(cluster).fetch_json("market depth", SYMBOLS[0])["trades"][-1]
+
+    first_numbers = run_auction(cluster, SYMBOLS[0], 2)
+    second_numbers = run_auction(cluster, SYMBOLS[0], 5)
+    open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(2 * 31)
+    break_trades(cluster, [*first_numbers, second_numbers[0]])
+    wait_for_value(lambda: fetch_oldest_trade()["quantity"], 4)

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "admin/api/call.h"
+#include "admin/queries/match_search.h"
 
 namespace kestrel::admin {
 
@@ -19,7 +20,12 @@ class AuctionBreaks {
   void correct_trades(Json& trades, std::size_t max_count = SIZE_MAX);
 
  private:
-  [[nodiscard]] std::optional<std::uint64_t> fetch_broken_quantity(const Json& trade);
+  [[nodiscard]] std::optional<std::uint64_t> fetch_broken_quantity(const Json& trade,
+                                                                   bool is_oldest);
+  /// Returns the last match of the auction that has `match`.
+  [[nodiscard]] std::optional<MatchNumber> fetch_auction_end(const FoundMatch& match);
+  [[nodiscard]] ApiResult<> visit_range(SequenceRange range,
+                                        const std::function<void(EventSpan)>& visit);
   /// Returns the current day's sequences in this generation. Only the first call reads them.
   [[nodiscard]] std::optional<SequenceRange> fetch_day_range();
   /// Caches the terms of the first of `match_numbers`, which ascend, and of those close after it.
