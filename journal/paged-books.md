@@ -40,18 +40,24 @@ Only the gateways of the large accounts delay bystanders; the others' longest ro
 The smallest window lowers the p99, but not the maximum. It needs a confirmation for each 128 responses from every gateway, which adds log entries to the order path, and a round trip of 2 ms
 would limit a login to the minimum rate. The remaining delay was at the gateway that had both the move and the kill. Probably the minimum rate, which ignores the window, exceeds what it can read; that was not tested.
 
+## Halts, bands and filters
+
+Rule version 4 adds jobs for these. They keep the results of one step, so the model engine and the engine without jobs remain their oracles.
+
+| Obstacle | Answer |
+|---|---|
+| A job cannot use the summary of filtered mass cancels, which is derived state | The summary only tells whether more than a page is selected. The job then scans the account's book, once for all filters that are waiting |
+| The orders outside a band are the best ones, so the first opposite order would settle them all | Takers settle 1,024 between two pages, and then get `overloaded` |
+| Commands are confirmed in order, so a kill would wait for a halt's pages | The engine confirms the halt as started, and later as finished. Only the halt's own reply waits for that |
+| A fence or a usage report must not count an order that a halt has canceled | The account first gets a scan that selects nothing itself |
+
+A halt or a band also no longer finishes the accounts' jobs. The simulator showed one exception, in 6 of about 800 seeds: the end of a paged close ends every call, including one for the next day that had
+overtaken it. Three further seeds hung: a taker settles makers by price, so a scan's position could move to an order that the same request then executed. It now skips settled orders, as a restatement does.
+
 ## What still takes one step
 
-A mass cancel with a filter, a band or a halt that cancels, and any book during an auction's cross. So does the rest of a job when such a
-command, a change of the market, or a request behind a waiting fence arrives. Many books of under 1,024 orders are also one step together, and so is
-each computation of an auction's price. All of these run in slices, so they cause no election, but the engine's other commands wait.
+Any account's book during an auction's cross, and the rest of an auction at a canceling halt, a band, a call or the day's end. So does the rest of a job when a cross, a change of the market, a usage report
+or a request behind a waiting fence arrives. Many books of under 1,024 orders are also one step together, at a close, a firm's kill or a disconnect. So are each computation of an auction's price, and the
+summary of an account's first filtered mass cancel. All of these run in slices, so they cause no election, but the engine's other commands wait.
 
-These designs were considered for 0.4.1, and not built:
-
-| Design | Obstacle |
-|---|---|
-| A job for each filtered mass cancel of a large book | A job cannot use the summary, which is derived state, so each would walk the whole book. An account that quotes and cancels in one symbol would queue such walks without end |
-| A job only for the rest of a filtered mass cancel, after 1,024 cancels | The account's first one still walks the book, to build its summary, and the next one would finish the job |
-| A job for a band | The orders outside it are the best ones, so the first opposite order settles them all. Refusing that order instead closes the instrument for several times the stall |
-| A job for a canceling halt | It would work, but the halt and every later command would be confirmed only after its pages |
-| Jobs during a cross | Each match would have to settle both orders' jobs, and each paged cancel its cross, recursively |
+Jobs during a cross were not built: each match would have to settle both orders' jobs, and each paged cancel its cross, recursively.

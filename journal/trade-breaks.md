@@ -34,6 +34,18 @@ The account's retained credit rises by the value, until the engines have reporte
 | `BREAK_GROSS` | 340,191 | The credit returns twice |
 | `BREAK_NET` | 2,184,377 | The break is no control; the counters stay; a fenced break counts again; nothing is retained |
 
+## Orders that a break puts above a limit
+
+The break's control stops new orders, and its cancel follows at each engine as a command without a sequence. A new stream event would have changed the request's sequence, which audit rows and backups use.
+
+| Option | Verdict |
+|---|---|
+| Cancel the opposite side of every net or limited account | Needs no second step, but takes the quotes of accounts that are far from their limits |
+| The owner's gateway cancels | It has the exact counts, but it can be paused or absent |
+| The admin node cancels after the reply | A break that completes after its command has timed out would cancel nothing |
+| Positions at the engine or the sequencer | A table update for each trade |
+| **The engines' usage reports, and the admin node's position if no event has followed it** | Chosen, and the only one built |
+
 ## Cursors
 
 An execution cursor counts breaks. A client that follows the 0.3.1 manual counts only Executed, so after a live break its cursor would

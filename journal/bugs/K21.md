@@ -10,7 +10,7 @@ Symptom: While an engine restated 500,000 orders for a login, other accounts' or
 Cause: A fence takes effect at one log position, so the engine applied no later entry until it had restated the whole book. The
 gateway then read the whole burst before any other answer. A kill, a mass cancel and the close did the same.
 
-Fix: Such work runs in pages that follow the gateway's confirmations. The commands that [still take one step](../paged-books.md#what-still-takes-one-step)
+Fix: Such work runs in pages that follow the gateway's confirmations. Under rule version 4, so do a canceling halt, a band and a filtered mass cancel, and a kill is confirmed while a halt waits for them or for an auction. The commands that [still take one step](../paged-books.md#what-still-takes-one-step)
 remain, and a gateway still scans a book in one step for a Mass Cancel that waits behind held orders, and for a position limit's first count.
 
 `huge-books` at 3M orders/s has a mass cancel, a move and a kill of 1M orders each. These are all of its runs:
@@ -28,7 +28,13 @@ remain, and a gateway still scans a book in one step for a Mass Cancel that wait
 In `fleet`, no poll computed for over 7 ms, and the longer ones were of two replicas that had lost their shared CPU. In the run with 3% steal, engines
 spent up to 860 ms in the growth of a vector on the order path, probably the feed's buffer, which no longer doubles.
 
-Test: tests/unit/engine/book_jobs_test.cpp, and half of the simulator's seeds. The `KnownBug` tests there and in auction_test.cpp show a filtered mass
-cancel, a canceling halt, a band and a day's end during an auction, which are open.
+`market halt --cancel-orders` of 920,000 orders, in three alternating runs on 16 CPUs of a busy host:
 
-Cost: One branch for each request. While a job exists, each order of that engine first visits the makers that it can meet.
+| Code | A bystander's longest round trip, ms | The command, s |
+|---|---|---|
+| One step | 1,043, 664, 402 | About 0.8 |
+| Pages | 41, 36, 50 | 3.5, 3.3, 3.5 |
+
+Test: tests/unit/engine/book_jobs_test.cpp and pending_work_test.cpp, and half of the simulator's seeds. The `KnownBug` test in auction_test.cpp shows a day's end during an auction, which is open.
+
+Cost: Two branches for each request. With the second, `match_requests/standard` took 154, 140 and 128 ns a request, against 148, 137 and 146. While a job exists, each order of that engine first visits the makers that it can meet.

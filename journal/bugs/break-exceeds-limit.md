@@ -1,13 +1,17 @@
 # A trade break can raise a net exposure above the balance
 
-Status: open. No fix was tried. The guarantees state this exception.
+Status: fixed under rule version 4. Executions alone can still exceed a limit after a break, which no cancel can undo.
 
 Found by: the project's records.
 
-Symptom: A net account buys, rests a sell that only this buy makes room for, and the buy is broken. The sell stays open.
+Symptom: A net account buys, rests a sell that only this buy makes room for, and the buy is broken. The sell stays open, and can execute. The same holds for a position limit.
 
-Cause: A break removes one side's credit from the other. The account then gets no further order on that side, but none is canceled.
+Cause: A break removes one side's credit from the other. The account then got no further order on that side, but none was canceled.
 
-Fix: Canceling the account's open orders would narrow it. It cannot end it, because executions alone can exceed the balance after a break.
+Fix: `BreakChecks` sums the engines' usage reports of the break, and cancels that side if it exceeds the balance. For a position limit, the admin node supplies the position,
+and the engine compares the side's open quantity with what remains. The break's reply waits for these cancels. See [trade breaks](../trade-breaks.md#orders-that-a-break-puts-above-a-limit).
 
-Test: `test_break_leaves_no_open_order_above_a_net_balance`, expected to fail.
+Test: tests/cluster/test_limits_after_breaks.py. The simulator checks every confirmed break against the true exposures and positions.
+
+Cost: One more round trip to the engines for such a break. No group keeps positions, so an account with a position limit that has an event during the command,
+or over a million in the day, loses that side's orders in the instrument even if they fit.

@@ -63,6 +63,11 @@ enum class SectionTag : std::uint32_t {
   kExecutedOrderIds = 166,    // Of the sequencer.
   kPendingBands = 123,        // Of the sequencer.
   kScanBudgets = 171,         // Of an engine.
+  kInstrumentJobs = 172,      // Of an engine.
+  kUnfinishedWork = 173,      // Of an engine.
+  kBreakChecks = 152,         // Of the sequencer.
+  kUnfinishedCommands = 153,  // Of the sequencer.
+  kUnpricedTrades = 154,      // Of the sequencer.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -87,6 +92,11 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kLastMatches:
     case SectionTag::kPendingBands:
     case SectionTag::kScanBudgets:
+    case SectionTag::kInstrumentJobs:
+    case SectionTag::kUnfinishedWork:
+    case SectionTag::kBreakChecks:
+    case SectionTag::kUnfinishedCommands:
+    case SectionTag::kUnpricedTrades:
     case SectionTag::kFeed:
     case SectionTag::kBookJobs:
     case SectionTag::kExchangeState:

@@ -169,7 +169,7 @@ void Auctioneer::start_day() {
 }
 
 bool Auctioneer::must_finish_jobs() {
-  if (jobs_.is_empty() || min_cross_time_ > time_.wall) {
+  if (!jobs_.has_account_jobs() || min_cross_time_ > time_.wall) {
     return false;
   }
   min_cross_time_ = WallTime::max();
@@ -183,7 +183,7 @@ bool Auctioneer::must_finish_jobs() {
 void Auctioneer::finish_jobs_before_cross() {
   steps_.add_action([this] {
     if (must_finish_jobs()) {
-      jobs_.finish_all_jobs();
+      jobs_.finish_account_jobs();
     }
   });
 }
@@ -303,6 +303,9 @@ void Auctioneer::advance_call(InstrumentId instrument_id) {
     if (!crosses_.advance_cross(instrument_id)) {
       complete_cross(instrument_id);
     }
+  } else if (jobs_.has_instrument_jobs(instrument_id) &&
+             (is_crossing(instrument_id) || call.end_time <= time_.wall)) {
+    return jobs_.finish_instrument_jobs(instrument_id);
   } else if (!book_.count_next_order(instrument_id)) {
     if (is_crossing(instrument_id)) {
       return start_cross(instrument_id);
@@ -367,7 +370,7 @@ void Auctioneer::write_imbalance(InstrumentId instrument_id, const CrossPlan& ne
 }
 
 void Auctioneer::start_cross(InstrumentId instrument_id) {
-  KESTREL_ASSERT(jobs_.is_empty() || rule_version_ < RuleVersion::kRelease041,
+  KESTREL_ASSERT(!jobs_.has_account_jobs() || rule_version_ < RuleVersion::kRelease041,
                  "the cross of instrument {} precedes a job", instrument_id);
   const CrossType cross = statuses_.get_status(instrument_id).cross;
   plan_cross(instrument_id, list_lanes(cross), [=, this](const CrossPlan& plan) {

@@ -17,8 +17,8 @@ namespace kestrel {
 /// A log entry does a bounded amount of this work. The leader logs a timer entry whenever more is
 /// due, so every replica does the same work at the same position.
 ///
-/// A cross reads and frees orders without settling their jobs. So this class finishes all BookJobs
-/// before it starts one, whichever command has led there.
+/// A cross reads and frees orders without settling their jobs. So before it starts one, this class
+/// finishes the BookJobs of all accounts and of its instrument, whichever command has led there.
 class Auctioneer {
  public:
   /// A unit is one order, one match, or kLevelsPerUnit prices. The value decides replicated
@@ -50,10 +50,14 @@ class Auctioneer {
   void close_instrument(InstrumentId instrument_id);
   void start_day();
 
-  /// Returns whether a job exists, and a cross is due.
+  /// Returns whether an account has a job, and a cross is due.
   [[nodiscard]] bool must_finish_jobs();
-  /// Returns whether a halt waits for an auction to finish.
-  [[nodiscard]] bool has_halted_cross() const { return !halted_crosses_.empty(); }
+  /// Returns whether a halt waits for the instrument's auction to finish. kNoInstrument selects
+  /// all.
+  [[nodiscard]] bool has_halted_cross(InstrumentId instrument_id = kNoInstrument) const {
+    return instrument_id == kNoInstrument ? !halted_crosses_.empty()
+                                          : halted_crosses_.contains(instrument_id);
+  }
   /// Adds a step for one entry's share of the work that is due.
   void run_due_work();
   /// Adds steps that complete the auctions of `scope`, whatever their size.

@@ -3,18 +3,52 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/checkpoint_section.h"
+
 namespace kestrel {
 namespace {
 
 /// A job advances by one order in this time even if its gateway confirms nothing.
 constexpr Duration kMaxTimePerOrder = 10us;
 constexpr std::int64_t kUrgentPageFactor = 16;
+constexpr std::size_t kMaxJobCount = 512;  // Of an account, with the answers.
+/// Between two pages. The orders outside a band are the best ones, so one taker would reach all.
+constexpr std::uint32_t kMaxCanceledMakerCount = BookJobs::kPageSize;
+
+/// Moves `next_index` to the account's next order through `last_reference` that is not among
+/// `settled_references`. A request can remove any order that it has settled, so none may be next.
+void advance_position(const OrderStore& orders, std::uint64_t last_reference,
+                      OrderIndex& next_index, std::map<std::uint64_t, Flag>& settled_references) {
+  std::uint64_t reference = 0;
+  do {
+    next_index = orders.get_node(next_index).account_links.next;
+    reference = orders.read_order(next_index).order_reference;
+  } while (next_index != kNoOrder && settled_references.erase(reference) > 0);
+  if (reference > last_reference) {
+    next_index = kNoOrder;
+  }
+  orders.prefetch_order(orders.get_node(next_index).account_links.next);
+}
+
+/// Records that the order at `index` is settled. Returns false if it already was, or needs not be.
+bool pass_order(const OrderStore& orders, OrderIndex index, std::uint64_t last_reference,
+                OrderIndex& next_index, std::map<std::uint64_t, Flag>& settled_references) {
+  if (index == next_index) {
+    advance_position(orders, last_reference, next_index, settled_references);
+    return true;
+  }
+  const std::uint64_t reference = orders.read_order(index).order_reference;
+  return next_index != kNoOrder && reference <= last_reference &&
+         reference > orders.read_order(next_index).order_reference &&
+         settled_references.emplace(reference, true).second;
+}
 
 }  // namespace
 
 BookJobs::BookJobs(Metrics& metrics, const EngineAccountTable& accounts, const OrderStore& orders,
                    Matcher& matcher, const CrossExecutor& crosses, ResponseWriter& responses,
-                   ChannelTable& channels, StepQueue& steps, Handlers handlers)
+                   ChannelTable& channels, StepQueue& steps,
+                   const std::uint64_t& last_order_reference, Handlers handlers)
     : accounts_{accounts},
       orders_{orders},
       matcher_{matcher},
@@ -22,6 +56,7 @@ BookJobs::BookJobs(Metrics& metrics, const EngineAccountTable& accounts, const O
       responses_{responses},
       channels_{channels},
       steps_{steps},
+      last_order_reference_{last_order_reference},
       handlers_{std::move(handlers)},
       page_count_{metrics.add_counter("engine_book_pages_total",
                                       "Pages in which large books were restated or canceled")},
@@ -30,13 +65,17 @@ BookJobs::BookJobs(Metrics& metrics, const EngineAccountTable& accounts, const O
 
 bool BookJobs::has_cancels(AccountIndex account_index) const {
   const auto entry = queues_.find(account_index);
-  return entry != queues_.end() &&
-         std::ranges::count(entry->second.jobs, Job::Kind::kCancel, &Job::kind) > 0;
+  return entry != queues_.end() && std::ranges::any_of(entry->second.jobs, &Job::is_cancel);
+}
+
+bool BookJobs::has_max_job_count(AccountIndex account_index) const {
+  const auto entry = queues_.find(account_index);
+  return entry != queues_.end() && entry->second.jobs.size() >= kMaxJobCount;
 }
 
 bool BookJobs::has_large_book(AccountIndex account_index) const {
-  return orders_.get_account_orders(account_index).count > page_size_ && is_enabled_ &&
-         crosses_.is_empty();
+  return orders_.get_account_orders(account_index).count > page_size_ &&
+         rule_version_ >= RuleVersion::kRelease040 && crosses_.is_empty();
 }
 
 const BookJobs::Fence* BookJobs::find_fence(AccountIndex account_index) const {
@@ -50,17 +89,62 @@ const BookJobs::Fence* BookJobs::find_fence(AccountIndex account_index) const {
   return nullptr;
 }
 
-void BookJobs::add_cancel(AccountIndex account_index, CancelReason reason) {
-  const Job job{.kind = Job::Kind::kCancel,
-                .reason = reason,
-                .last_reference = get_last_reference(account_index)};
+void BookJobs::add_cancel(AccountIndex account_index, CancelReason reason, OrderFilter filter) {
+  Job job{.kind = Job::Kind::kCancel,
+          .reason = reason,
+          .instrument_job_number = instrument_job_number_,
+          .last_reference = get_last_reference(account_index)};
+  if (!filter.selects_all()) {
+    job.kind = Job::Kind::kFilteredCancel;
+    job.operand = std::bit_cast<std::uint32_t>(filter);
+  }
   get_queue(account_index).jobs.push_back(job);
   desk_cancel_count_ += job.is_desk_cancel() ? 1 : 0;
 }
 
+void BookJobs::cancel_instrument_orders(InstrumentId instrument_id, InstrumentJobs::Job job) {
+  job.number = ++instrument_job_number_;
+  job.last_reference = last_order_reference_;
+  instrument_jobs_.add_job(instrument_id, job);
+  steps_.add_step([this, instrument_id] {
+    if (!pages_selections() || immediate_count_ > 0) {
+      const bool has_order = advance_instrument_jobs(instrument_id);
+      immediate_count_ -= has_order && immediate_count_ > 0 ? 1 : 0;
+      return !has_order;
+    }
+    channels_.set_continuous_timer(true);
+    if (instrument_jobs_.find_next_order(instrument_id) == kNoOrder) {
+      clear_if_finished();
+    }
+    return true;
+  });
+}
+
+void BookJobs::settle_account(AccountIndex account_index) {
+  if (instrument_jobs_.is_empty()) {
+    return;
+  }
+  if (has_large_book(account_index)) {
+    constexpr OrderFilter kNoOrders{.side = Side{'?'}};  // The scan alone settles them.
+    if (!has_max_job_count(account_index)) {
+      return add_cancel(account_index, CancelReason::kSystem, kNoOrders);
+    }
+    finish_jobs(account_index);
+  }
+  steps_.add_action([this, account_index] {
+    steps_.add_step(
+        [this, index = orders_.get_account_orders(account_index).list.get_first()]() mutable {
+          if (index != kNoOrder) {
+            settle_order(std::exchange(index, orders_.get_node(index).account_links.next));
+          }
+          return index == kNoOrder;
+        });
+  });
+}
+
 void BookJobs::add_answer(AccountIndex account_index, const MassCancelRequest& request) {
   queues_.at(account_index)
-      .jobs.push_back({.kind = Job::Kind::kAnswer, .order_id = request.order_id});
+      .jobs.push_back({.kind = Job::Kind::kAnswer, .operand = to_underlying(request.order_id)});
 }
 
 void BookJobs::add_fence(AccountIndex account_index, const Fence& fence) {
@@ -123,25 +207,58 @@ void BookJobs::on_channel_closed(GatewayId gateway_id) {
 }
 
 void BookJobs::settle_order(OrderIndex index) {
-  const Order& order = orders_.read_order(index);
-  const auto entry = queues_.find(order.account_index);
-  if (index == kNoOrder || entry == queues_.end()) {
+  if (index == kNoOrder) {
     return;
   }
-  Queue& queue = entry->second;
-  if (index == queue.next_index) {
-    restate_next_order(queue);
-  } else if (queue.next_index != kNoOrder && order.order_reference <= queue.last_reference &&
-             order.order_reference > orders_.read_order(queue.next_index).order_reference &&
-             queue.settled_references.emplace(order.order_reference, true).second) {
-    early_count_.add();
-    restate_order(index);
+  const Order& order = orders_.read_order(index);
+  if (const auto entry = queues_.find(order.account_index); entry != queues_.end()) {
+    Queue& queue = entry->second;
+    if (index == queue.next_index) {
+      restate_next_order(queue);
+    } else if (pass_order(orders_, index, queue.last_reference, queue.next_index,
+                          queue.settled_references)) {
+      early_count_.add();
+      restate_order(index);
+    }
   }
-  const auto cancel = std::ranges::find_if(
-      queue.jobs, [&](const Job& job) { return order.order_reference <= job.last_reference; });
-  if (cancel != queue.jobs.end()) {
-    early_count_.add();
-    matcher_.cancel_order(index, cancel->reason);
+  early_count_.add(apply_cancels(index) ? 1 : 0);
+}
+
+// The earliest job gives the reason.
+bool BookJobs::apply_cancels(OrderIndex index) {
+  const Order& order = orders_.read_order(index);
+  const InstrumentJobs::Job* const instrument_job = instrument_jobs_.visit_order(index);
+  std::optional<CancelReason> reason;
+  if (instrument_job != nullptr) {
+    reason = instrument_job->reason;
+  }
+  if (const auto entry = queues_.find(order.account_index); entry != queues_.end()) {
+    if (const auto scan = scans_.find(order.account_index); scan != scans_.end()) {
+      pass_order(orders_, index, scan->second.last_reference, scan->second.next_index,
+                 entry->second.settled_references);
+    }
+    const std::vector<Job>& jobs = entry->second.jobs;
+    const auto job = std::ranges::find_if(
+        jobs, [&](const Job& candidate) { return candidate.is_selected(order); });
+    if (job != jobs.end() &&
+        (instrument_job == nullptr ||
+         static_cast<std::int16_t>(instrument_job->number - job->instrument_job_number) > 0)) {
+      reason = job->reason;
+    }
+  }
+  if (reason) {
+    matcher_.cancel_order(index, *reason);
+  }
+  return reason.has_value();
+}
+
+void BookJobs::finish_side_cancels(AccountIndex account_index) {
+  const auto entry = queues_.find(account_index);
+  if (entry != queues_.end() && std::ranges::any_of(entry->second.jobs, [](const Job& job) {
+        const Side side = job.get_filter().side;
+        return job.is_filtered() && side != Side{} && !is_buy(side);
+      })) {
+    finish_jobs(account_index);
   }
 }
 
@@ -162,11 +279,17 @@ void BookJobs::settle_makers(const Order& taker, ExecutionPolicy policy,
     if (next_index == kNoOrder || is_beyond_limit) {
       return true;
     }
+    if (canceled_maker_count_ >= kMaxCanceledMakerCount &&
+        instrument_jobs_.has_jobs(taker.instrument_id)) {
+      return has_unsettled_maker_ = true;
+    }
     const OrderIndex index = std::exchange(
         next_index, orders_.get_levels().find_next_order(orders_.get_node(next_index)));
     settle_order(index);
     const Order& settled = orders_.read_order(index);  // A free slot has no open quantity.
     maker_count_ += settled.open_quantity > 0 ? 1 : 0;
+    canceled_maker_count_ +=
+        settled.open_quantity == 0 && instrument_jobs_.has_jobs(taker.instrument_id) ? 1 : 0;
     if (settled.account_index != taker.account_index ||
         prevention != SelfTradePrevention::kCancelOldest) {
       missing_quantity -= settled.open_quantity;
@@ -175,22 +298,36 @@ void BookJobs::settle_makers(const Order& taker, ExecutionPolicy policy,
   });
 }
 
-// The gateway reads other accounts' responses after the page, so little may be unconfirmed there.
 void BookJobs::run_page(LogTime time, bool is_urgent) {
-  if (queues_.empty()) {
+  if (is_empty()) {
     return;
   }
   page_count_.add();
-  const auto entry = queues_.upper_bound(page_account_index_);
-  page_account_index_ = (entry == queues_.end() ? queues_.begin() : entry)->first;
-  const GatewayId owner = accounts_.read_account(page_account_index_).owner;
+  canceled_maker_count_ = 0;
+  const std::int64_t due_count = (time - std::exchange(page_time_, time)) / kMaxTimePerOrder;
+  if (!queues_.empty()) {
+    run_account_page(due_count, is_urgent);
+  }
+  if (!instrument_jobs_.is_empty()) {
+    run_instrument_page(due_count);
+  }
+}
+
+// The gateway reads other accounts' responses after the page, so little may be unconfirmed there.
+std::int64_t BookJobs::get_free_count(AccountIndex account_index) const {
+  const GatewayId owner = accounts_.read_account(account_index).owner;
   const auto unconfirmed_count = static_cast<std::int64_t>(
       owner == kNoGateway
           ? 0
           : channels_.get_channel(make_gateway_node(owner)).state.outbound.get_count());
-  const std::int64_t free_count = std::int64_t{page_size_} * 3 / 2 - unconfirmed_count;
-  const std::int64_t due_count = (time - std::exchange(page_time_, time)) / kMaxTimePerOrder;
-  std::int64_t count = std::clamp<std::int64_t>(std::max(free_count, due_count), 1, page_size_);
+  return std::int64_t{page_size_} * 3 / 2 - unconfirmed_count;
+}
+
+void BookJobs::run_account_page(std::int64_t due_count, bool is_urgent) {
+  const auto entry = queues_.upper_bound(page_account_index_);
+  page_account_index_ = (entry == queues_.end() ? queues_.begin() : entry)->first;
+  std::int64_t count = std::clamp<std::int64_t>(
+      std::max(get_free_count(page_account_index_), due_count), 1, page_size_);
   if (is_urgent &&
       std::ranges::any_of(queues_.at(page_account_index_).jobs, &Job::is_desk_cancel)) {
     count = kUrgentPageFactor * page_size_;
@@ -200,14 +337,62 @@ void BookJobs::run_page(LogTime time, bool is_urgent) {
   });
 }
 
+// The page ends at the first order whose gateway is behind. The instruments take turns.
+void BookJobs::run_instrument_page(std::int64_t due_count) {
+  steps_.add_step(
+      [this, due_count, instrument_id = page_instrument_id_, count = std::int64_t{0}]() mutable {
+        if (instrument_jobs_.is_empty()) {
+          return true;
+        }
+        instrument_id = instrument_jobs_.find_instrument(instrument_id);
+        const OrderIndex index = instrument_jobs_.find_next_order(instrument_id);
+        if (index == kNoOrder) {
+          clear_if_finished();
+          return false;
+        }
+        if (count >= page_size_ || (count >= std::max<std::int64_t>(due_count, 1) &&
+                                    get_free_count(orders_.read_order(index).account_index) <= 0)) {
+          page_instrument_id_ = static_cast<InstrumentId>(to_underlying(instrument_id) + 1);
+          return true;
+        }
+        ++count;
+        settle_order(index);
+        return false;
+      });
+}
+
+bool BookJobs::advance_instrument_jobs(InstrumentId instrument_id) {
+  const OrderIndex index = instrument_jobs_.find_next_order(instrument_id);
+  if (index == kNoOrder) {
+    clear_if_finished();
+    return false;
+  }
+  settle_order(index);
+  return true;
+}
+
 void BookJobs::finish_jobs(AccountIndex account_index) {
   steps_.add_step([this, account_index] { return !advance_jobs(account_index); });
 }
 
-void BookJobs::finish_all_jobs() {
+void BookJobs::finish_instrument_jobs(InstrumentId instrument_id) {
+  steps_.add_step([this, instrument_id] { return !advance_instrument_jobs(instrument_id); });
+}
+
+void BookJobs::finish_account_jobs() {
   if (!queues_.empty()) {
     steps_.add_step([this] { return queues_.empty() || !advance_jobs(queues_.begin()->first); });
   }
+}
+
+void BookJobs::finish_all_jobs() {
+  if (!instrument_jobs_.is_empty()) {
+    steps_.add_step([this] {
+      advance_instrument_jobs(instrument_jobs_.find_instrument({}));
+      return instrument_jobs_.is_empty();
+    });
+  }
+  finish_account_jobs();
 }
 
 void BookJobs::clear() {
@@ -215,7 +400,26 @@ void BookJobs::clear() {
   desk_cancel_count_ = 0;
   page_account_index_ = 0;
   page_time_ = {};
+  instrument_jobs_.clear();
+  scans_.clear();
+  page_instrument_id_ = {};
+  instrument_job_number_ = 0;
+  canceled_maker_count_ = 0;
   channels_.set_continuous_timer(false);
+}
+
+void BookJobs::save_selections(CheckpointWriter& checkpoint) const {
+  if (!is_empty() && pages_selections()) {
+    save_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
+                 page_instrument_id_, instrument_job_number_, canceled_maker_count_);
+  }
+}
+
+void BookJobs::load_selections(Bytes& checkpoint) {
+  std::ignore =
+      try_load_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
+                       page_instrument_id_, instrument_job_number_, canceled_maker_count_);
+  channels_.set_continuous_timer(!is_empty());
 }
 
 void BookJobs::save_state(CheckpointWriter& checkpoint) const {
@@ -223,8 +427,8 @@ void BookJobs::save_state(CheckpointWriter& checkpoint) const {
 }
 
 void BookJobs::load_state(Bytes& checkpoint) {
+  clear();
   load_fields(checkpoint, queues_, desk_cancel_count_, page_account_index_, page_time_);
-  channels_.set_continuous_timer(!queues_.empty());
 }
 
 void BookJobs::Queue::save_state(CheckpointWriter& checkpoint) const {
@@ -264,7 +468,8 @@ bool BookJobs::advance_jobs(AccountIndex account_index) {
     queue = {.jobs = std::move(queue.jobs)};
   } else if (!queue.jobs.empty()) {
     const Job job = queue.jobs.front();
-    if (cancel_next_order(account_index, job)) {
+    if (job.is_filtered() ? scan_next_order(account_index, queue)
+                          : cancel_next_order(account_index, job)) {
       return true;
     }
     queue.jobs.erase(queue.jobs.begin());
@@ -276,15 +481,7 @@ bool BookJobs::advance_jobs(AccountIndex account_index) {
 
 void BookJobs::restate_next_order(Queue& queue) {
   restate_order(queue.next_index);
-  std::uint64_t reference = 0;
-  do {
-    queue.next_index = orders_.get_node(queue.next_index).account_links.next;
-    reference = orders_.read_order(queue.next_index).order_reference;
-  } while (queue.next_index != kNoOrder && queue.settled_references.erase(reference) > 0);
-  if (reference > queue.last_reference) {
-    queue.next_index = kNoOrder;
-  }
-  orders_.prefetch_order(orders_.get_node(queue.next_index).account_links.next);
+  advance_position(orders_, queue.last_reference, queue.next_index, queue.settled_references);
 }
 
 bool BookJobs::cancel_next_order(AccountIndex account_index, const Job& job) {
@@ -295,28 +492,59 @@ bool BookJobs::cancel_next_order(AccountIndex account_index, const Job& job) {
   const OrderIndex next_index = orders_.get_node(index).account_links.next;
   orders_.prefetch_order(next_index);
   orders_.prefetch_removal(orders_.get_node(next_index));
-  matcher_.cancel_order(index, job.reason);
-  return true;
+  return apply_cancels(index);
+}
+
+bool BookJobs::scan_next_order(AccountIndex account_index, Queue& queue) {
+  if (queue.jobs.front().last_reference == 0) {
+    return false;  // It has no order, or an earlier job's scan has covered it.
+  }
+  const auto [entry, is_new] = scans_.try_emplace(account_index);
+  Scan& scan = entry->second;
+  if (is_new) {
+    scan.next_index = orders_.get_account_orders(account_index).list.get_first();
+    for (Job& job : queue.jobs) {
+      if (job.is_filtered()) {
+        job.kind = Job::Kind::kScannedCancel;
+        scan.last_reference = std::max(scan.last_reference, job.last_reference);
+      }
+    }
+  }
+  if (const OrderIndex index = scan.next_index;
+      index != kNoOrder && orders_.read_order(index).order_reference <= scan.last_reference) {
+    apply_cancels(index);
+    return true;
+  }
+  scans_.erase(entry);
+  queue.settled_references.clear();
+  for (Job& job : queue.jobs) {
+    job.last_reference = job.kind == Job::Kind::kScannedCancel ? 0 : job.last_reference;
+  }
+  return false;
 }
 
 void BookJobs::end_job(AccountIndex account_index, const Job& job) {
   if (job.kind == Job::Kind::kFence) {
     handlers_.on_fence_due(account_index, job.fence);
   } else if (job.kind == Job::Kind::kAnswer) {
-    responses_.write_mass_cancel_progress(accounts_.read_account(account_index), job.order_id,
-                                          MassCancelProgress::kFinished);
+    responses_.write_mass_cancel_progress(accounts_.read_account(account_index),
+                                          OrderId{job.operand}, MassCancelProgress::kFinished);
   } else if (job.is_desk_cancel() && --desk_cancel_count_ == 0) {
     handlers_.on_desk_cancels_finished();
   }
 }
 
-// The checkpoint omits an empty instance, so all of its state is reset.
 void BookJobs::erase_finished_queue(AccountIndex account_index) {
   if (const Queue& queue = queues_.at(account_index);
       queue.last_reference == 0 && queue.jobs.empty()) {
     queues_.erase(account_index);
   }
-  if (queues_.empty()) {
+  clear_if_finished();
+}
+
+// The checkpoint omits an empty instance, so all of its state is reset.
+void BookJobs::clear_if_finished() {
+  if (is_empty()) {
     clear();
   }
 }

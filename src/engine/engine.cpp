@@ -56,10 +56,16 @@ bool is_for_one_day(const auto& request) {
          request.order_id != OrderId{};
 }
 
-/// Returns whether the event can change the orders of any account, without a job.
-bool may_change_books(EventType type) {
-  return type == EventType::kInstrumentChanged || type == EventType::kMarketChanged ||
-         type == EventType::kTradingAction;
+/// Returns the instrument, or kNoInstrument for all, whose orders the event can cancel or halt.
+std::optional<InstrumentId> find_trading_scope(const StreamEvent& event) {
+  if (event.type == EventType::kInstrumentChanged) {
+    return event.get_body<Instrument>().id;
+  }
+  if (event.type == EventType::kTradingAction) {
+    const auto scope = event.get_body<TradingScope>();
+    return scope.is_market() ? kNoInstrument : scope.instrument_id;
+  }
+  return std::nullopt;
 }
 
 bool reports_usage(EventType type, RuleVersion version) {
@@ -109,6 +115,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
             responses_,
             channels,
             steps_,
+            last_order_reference_,
             {.on_fence_due =
                  [this](AccountIndex index, const BookJobs::Fence& fence) {
                    fences_.complete_fence(index, fence);
@@ -193,7 +200,7 @@ void Engine::on_timer(EntryTime time) {
     jobs_.run_page(time.log, unconfirmed_commands_.has_queued_kill);
   }
   auctioneer_.run_due_work();
-  if (unconfirmed_commands_.sequence != Sequence{}) {
+  if (unconfirmed_commands_.sequence != Sequence{} || !unfinished_work_.is_empty()) {
     steps_.add_action([this] { complete_commands(); });
   }
   resume_command();
@@ -236,6 +243,8 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   if (!jobs_.is_empty() || unconfirmed_commands_.sequence != Sequence{}) {
     save_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_);
   }
+  jobs_.save_selections(checkpoint);
+  save_optional_section(checkpoint, SectionTag::kUnfinishedWork, unfinished_work_);
   save_optional_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_);
 }
 
@@ -267,6 +276,10 @@ void Engine::load_state(Bytes& checkpoint) {
   if (!try_load_section(checkpoint, SectionTag::kBookJobs, jobs_, unconfirmed_commands_)) {
     jobs_.clear();
     unconfirmed_commands_ = {};
+  }
+  jobs_.load_selections(checkpoint);
+  if (!try_load_section(checkpoint, SectionTag::kUnfinishedWork, unfinished_work_)) {
+    unfinished_work_.clear();
   }
   if (!try_load_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_)) {
     scan_budgets_.clear();
@@ -419,6 +432,7 @@ void Engine::admit_request(GatewayId gateway_id, const auto& request) {
   const auto finish_request = [=, this] {
     const std::uint64_t maker_count = jobs_.take_maker_count();
     apply_request(gateway_id, account_index, request);
+    jobs_.end_request();
     scan_budgets_.add_scan(account_index, maker_count);  // It must not refuse this very request.
   };
   if (steps_.has_added_steps()) {
@@ -580,7 +594,7 @@ void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
       }
     }
   }
-  if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
+  if (channels_.is_congested(make_sequencer_node()) || jobs_.has_unsettled_maker()) [[unlikely]] {
     return RejectReason::kOverloaded;
   }
   // While a job exists, every order scans the makers that it can meet.
@@ -778,6 +792,9 @@ void Engine::apply_event(const StreamEvent& event) {
       return fences_.kill_account(get_account_index(event.account_id),
                                   event.get_body<EpochChange>().epoch);
     case EventType::kMassCancelOrdered:
+      if (event.sequence == Sequence{}) {
+        return cancel_after_break(event.account_id, event.get_body<BreakCancel>());
+      }
       return canceler_.cancel_orders(get_account_index(event.account_id),
                                      {event.get_body<MassCancelOrder>().instrument_id},
                                      CancelReason::kSupervisory);
@@ -851,6 +868,14 @@ void Engine::break_trade(const BreakOrder& order) {
   }
 }
 
+void Engine::cancel_after_break(AccountId account_id, const BreakCancel& cancel) {
+  canceler_.cancel_after_break(get_account_index(account_id), cancel);
+  steps_.add_action([this, sequence = cancel.sequence] {
+    unfinished_work_.add_desk_cancel(sequence);
+    unfinished_work_.report_finished_commands();
+  });
+}
+
 void Engine::report_usage(const StreamEvent& event) {
   const AccountTotals totals = get_account_totals(event.account_id);
   channels_.send_message(make_sequencer_node(), UsageReport{.account_id = event.account_id,
@@ -871,33 +896,53 @@ void Engine::on_command(const FirmControl& control) {
 
 void Engine::on_command(const EngineCommand& command) {
   const StreamEvent& event = command.event;
-  if (may_change_books(event.type) || event.type == EventType::kEngineSetChanged) {
-    jobs_.finish_all_jobs();
-  } else if (reports_usage(event.type, rule_version_) &&
-             jobs_.has_cancels(accounts_.find_index(event.account_id))) {
-    jobs_.finish_jobs(accounts_.find_index(event.account_id));
-  }
-  // Commands are confirmed in order, and a kill must not wait behind a halt or a paged cancel.
-  if (event.type == EventType::kAccountKilled || event.type == EventType::kFirmChanged) {
-    if (auctioneer_.has_halted_cross()) {
-      auctioneer_.finish_crosses({});
-    }
-    if (unconfirmed_commands_.sequence != Sequence{} && rule_version_ >= RuleVersion::kRelease041) {
-      unconfirmed_commands_.has_queued_kill = true;
-    }
-  }
+  prepare_command(event);
   steps_.add_action([this, event] { apply_event(event); });
   // A command without a sequence only repeats reference data, after an upgrade.
   if (event.sequence != Sequence{}) {
-    steps_.add_action([this, sequence = event.sequence] {
+    steps_.add_action([this, sequence = event.sequence, scope = find_trading_scope(event)] {
+      if (scope && rule_version_ >= RuleVersion::kRelease041) {
+        unfinished_work_.add_instrument_command(sequence, *scope);
+      }
       unconfirmed_commands_.sequence = sequence;
       complete_commands();
     });
   }
 }
 
+void Engine::prepare_command(const StreamEvent& event) {
+  const bool has_041_rules = rule_version_ >= RuleVersion::kRelease041;
+  const bool has_scope = find_trading_scope(event).has_value();
+  const bool is_set_change = event.type == EventType::kEngineSetChanged;
+  // The end of a close ends every call, so it precedes a call for the next day.
+  if (event.type == EventType::kMarketChanged || (has_scope && unconfirmed_commands_.has_close) ||
+      ((has_scope || is_set_change) && !has_041_rules)) {
+    jobs_.finish_all_jobs();
+  } else if (is_set_change) {
+    jobs_.finish_jobs(accounts_.find_index(event.get_body<EngineSetChange>().account_id));
+  } else if (const AccountIndex index = accounts_.find_index(event.account_id);
+             reports_usage(event.type, rule_version_) && index != kNoAccountIndex) {
+    jobs_.settle_account(index);
+    if (jobs_.has_cancels(index)) {
+      jobs_.finish_jobs(index);
+    }
+  }
+  jobs_.start_instrument_command();
+  // Commands are confirmed in order, and a kill must not wait behind a halt or a paged cancel.
+  const bool is_kill =
+      event.type == EventType::kAccountKilled || event.type == EventType::kFirmChanged;
+  if (is_kill && awaits_halted_cross()) {
+    auctioneer_.finish_crosses({});
+  }
+  if ((is_kill || has_scope) && unconfirmed_commands_.sequence != Sequence{} && has_041_rules) {
+    unconfirmed_commands_.has_queued_kill = true;
+  }
+}
+
 void Engine::complete_commands() {
-  if (jobs_.has_desk_cancels() || auctioneer_.has_halted_cross()) {
+  const bool must_wait = jobs_.has_desk_cancels() || awaits_halted_cross();
+  unfinished_work_.report_finished_commands();
+  if (must_wait) {
     return;
   }
   const UnconfirmedCommands commands = std::exchange(unconfirmed_commands_, {});
@@ -936,8 +981,14 @@ void Engine::change_instrument(const Instrument& instrument) {
   }
   const bool is_band_changed = changes_band(instrument);
   set_instrument(instrument);
+  const auto cancel_outside_band = [&](CancelReason reason) {
+    jobs_.cancel_instrument_orders(instrument.id,
+                                   {.kind = InstrumentJobs::Job::Kind::kOutsideBand,
+                                    .reason = reason,
+                                    .band = {instrument.lower_band, instrument.upper_band}});
+  };
   if (rule_version_ < RuleVersion::kRelease040) {
-    return canceler_.cancel_outside_band(instrument, CancelReason::kReservePrice);
+    return cancel_outside_band(CancelReason::kReservePrice);
   }
   feed_.list_instrument(instrument.id, instrument.symbol);
   auctioneer_.refresh_instrument(instrument.id);
@@ -946,7 +997,7 @@ void Engine::change_instrument(const Instrument& instrument) {
   }
   if (is_band_changed) {
     auctioneer_.on_band_changed(instrument.id);
-    canceler_.cancel_outside_band(instrument, CancelReason::kPriceBand);
+    cancel_outside_band(CancelReason::kPriceBand);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "engine/stamp_table.h"
 #include "engine/trade_breaker.h"
 #include "engine/trading_commands.h"
+#include "engine/unfinished_work.h"
 #include "wire/sequencer_messages.h"
 #include "wire/stream_messages.h"
 
@@ -16,7 +17,7 @@ namespace kestrel {
 
 /// One engine's replicated logic: it admits requests by epoch and stamp, passes them to the
 /// Matcher, and applies the sequencer's commands. Work that grows with the state runs in a
-/// StepQueue, and that of one large account in BookJobs.
+/// StepQueue, and that of a large account or instrument in BookJobs.
 class Engine : public Service {
  public:
   struct AccountTotals {
@@ -80,11 +81,11 @@ class Engine : public Service {
     EngineAccount& account;
   };
 
-  /// What waits while BookJobs::has_desk_cancels or Auctioneer::has_halted_cross.
+  /// What waits while BookJobs::has_desk_cancels or awaits_halted_cross.
   struct UnconfirmedCommands {
     Sequence sequence{};  // Of the newest; 0 for none.
     Flag has_close = false;
-    Flag has_queued_kill = false;  // One of them is a kill that follows another.
+    Flag has_queued_kill = false;  // One of them is a kill or a halt that follows another.
     std::array<std::uint8_t, 6> padding{};
   };
 
@@ -139,7 +140,14 @@ class Engine : public Service {
   void on_command(const FirmControl& control);
   void on_command(const InstrumentHandover& handover);
   void apply_event(const StreamEvent& event);
+  /// Finishes or settles the jobs whose effect `event` must see.
+  void prepare_command(const StreamEvent& event);
+  /// Returns whether the confirmation of a halt waits for an auction, as under kRelease040.
+  [[nodiscard]] bool awaits_halted_cross() const {
+    return auctioneer_.has_halted_cross() && unfinished_work_.is_empty();
+  }
   void complete_commands();
+  void cancel_after_break(AccountId account_id, const BreakCancel& cancel);
   void apply_control(AccountId account_id, Sequence sequence);
   void break_trade(const BreakOrder& order);
   void report_usage(const StreamEvent& event);
@@ -190,11 +198,12 @@ class Engine : public Service {
                                           matcher_, scan_budgets_, steps_};
   UnconfirmedCommands unconfirmed_commands_;
   BookJobs jobs_;
+  UnfinishedWork unfinished_work_{jobs_, auctioneer_, channels_};
   MassCanceler canceler_{accounts_, orders_, matcher_, crosses_, jobs_, steps_};
   TradeBreaker breaker_{accounts_, matcher_, responses_, feed_, channels_};
   FenceHandler fences_{accounts_, orders_,   market_, canceler_,    breaker_,
                        jobs_,     channels_, steps_,  command_time_};
-  TradingCommands trading_commands_{statuses_, auctioneer_, canceler_, steps_};
+  TradingCommands trading_commands_{statuses_, auctioneer_, jobs_, steps_};
 };
 
 }  // namespace kestrel

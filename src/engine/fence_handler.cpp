@@ -60,6 +60,9 @@ void FenceHandler::remove_account(EngineId engine_id, AccountIndex account_index
 
 void FenceHandler::complete_or_queue_fence(AccountIndex account_index,
                                            const BookJobs::Fence& fence) {
+  if (jobs_.has_instrument_jobs()) {
+    steps_.add_action([=, this] { jobs_.settle_account(account_index); });
+  }
   steps_.add_action([=, this] {
     if (jobs_.has_jobs(account_index)) {
       jobs_.add_fence(account_index, fence);

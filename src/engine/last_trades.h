@@ -14,7 +14,11 @@ namespace kestrel {
 class LastTrades {
  public:
   LastTrades() = default;
-  explicit LastTrades(const Genesis& genesis) : trades_{genesis.last_trades} {}
+  explicit LastTrades(const Genesis& genesis) : trades_{genesis.last_trades} {
+    for (LastTrade& trade : trades_) {
+      trade.day_number |= kBreakFlag;  // Its break can be at the engine that had the instrument.
+    }
+  }
 
   /// Trades are recorded on `day_number`, unless it is 0: earlier rule versions lack this state.
   void set_day_number(std::uint32_t day_number) { day_number_ = day_number; }

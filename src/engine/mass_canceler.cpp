@@ -1,26 +1,24 @@
 #include "engine/mass_canceler.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kMinSummarizedOrderCount = 16;
 constexpr AccountIndex kSkippedAccountsPerUnit = 16;
-
-bool is_selected(const Order& order, MassCanceler::Filter filter) {
-  return (filter.instrument_id == kNoInstrument || filter.instrument_id == order.instrument_id) &&
-         (filter.side == Side{} || filter.side == order.side);
-}
+constexpr std::array kSides{Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt};
 
 }  // namespace
 
 void MassCanceler::cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason) {
-  if (filter.instrument_id == kNoInstrument && filter.side == Side{} &&
+  if (filter.selects_all() &&
       (jobs_.has_jobs(account_index) || jobs_.has_large_book(account_index))) {
     return jobs_.add_cancel(account_index, reason);
   }
-  if (jobs_.has_jobs(account_index)) {
+  if (jobs_.pages_selections() ? jobs_.has_max_job_count(account_index)
+                               : jobs_.has_jobs(account_index)) {
     jobs_.finish_jobs(account_index);
     return steps_.add_action([=, this] { cancel_orders(account_index, filter, reason); });
   }
@@ -29,21 +27,56 @@ void MassCanceler::cancel_orders(AccountIndex account_index, Filter filter, Canc
     return cancel_settled_orders(account_index, filter, reason);
   }
   crosses_.settle_account(account_index,
-                          [filter](const Order& order) { return is_selected(order, filter); });
+                          [filter](const Order& order) { return filter.is_selected(order); });
   steps_.add_action([=, this] { cancel_settled_orders(account_index, filter, reason); });
 }
 
 void MassCanceler::cancel_settled_orders(AccountIndex account_index, Filter filter,
                                          CancelReason reason) {
   const AccountOrders& account_orders = orders_.get_account_orders(account_index);
-  if ((filter.instrument_id == kNoInstrument && filter.side == Side{}) ||
-      account_orders.count < kMinSummarizedOrderCount) {
+  const bool may_get_job = jobs_.pages_selections() && jobs_.has_large_book(account_index);
+  if (filter.selects_all() || (account_orders.count < kMinSummarizedOrderCount && !may_get_job)) {
     return cancel_from_order(account_orders.list.get_first(), filter, reason);
   }
   drop_stale_summary(account_index);
   Summary& summary = summaries_[account_index];
   extend_summary(account_index, summary);
+  if (may_get_job) {
+    return cancel_or_add_job(account_index, summary, filter, reason);
+  }
   cancel_candidates(account_index, summary, filter, reason);
+}
+
+// The choice depends only on the orders, although the summary differs between replicas.
+void MassCanceler::cancel_or_add_job(AccountIndex account_index, Summary& summary, Filter filter,
+                                     CancelReason reason) {
+  steps_.add_step([=, this, &summary, indexes = boost::unordered_flat_set<OrderIndex>{}]() mutable {
+    const bool exceeds_page = indexes.size() > jobs_.get_page_size();
+    if (const auto candidate = exceeds_page ? std::nullopt : summary.take_candidate(filter)) {
+      if (const OrderIndex index = find_order(account_index, *candidate, filter);
+          index != kNoOrder) {
+        indexes.insert(index);
+      }
+      return false;
+    }
+    for (const OrderIndex index : indexes) {
+      summary.add_order(orders_.read_order(index));
+    }
+    if (exceeds_page) {
+      jobs_.add_cancel(account_index, reason, filter);
+    } else {
+      cancel_candidates(account_index, summary, filter, reason);
+    }
+    return true;
+  });
+}
+
+OrderIndex MassCanceler::find_order(AccountIndex account_index, Candidate candidate,
+                                    Filter filter) const {
+  const OrderIndex index = orders_.get_ids().find_order(account_index, candidate.order_id);
+  const Order& order = orders_.read_order(index);
+  return order.order_reference == candidate.reference && filter.is_selected(order) ? index
+                                                                                   : kNoOrder;
 }
 
 void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected,
@@ -62,50 +95,29 @@ void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected
       });
 }
 
-void MassCanceler::cancel_outside_band(const Instrument& instrument, CancelReason reason) {
-  const auto is_outside = [instrument](const Order& order) {
-    return order.flags.get_policy().is_market() ||
-           (is_buy(order.side) ? order.price > instrument.upper_band
-                               : order.price < instrument.lower_band);
-  };
-  cancel_best_orders(instrument.id, is_outside, reason);
-}
-
-void MassCanceler::cancel_instrument(InstrumentId instrument_id, CancelReason reason) {
-  cancel_best_orders(instrument_id, [](const Order&) { return true; }, reason);
-}
-
-// Their lane also has the market orders without a cross, which stay.
-void MassCanceler::cancel_auction_orders(InstrumentId instrument_id) {
-  for (const bool is_bid : {true, false}) {
-    const OrderIndex first_index = orders_.get_levels().find_best_order(
-        PriceLevels::get_book_index(instrument_id, is_bid, BookLane::kAuctionOnly));
-    if (first_index == kNoOrder) {
-      continue;
+void MassCanceler::cancel_after_break(AccountIndex account_index, const BreakCancel& cancel) {
+  const bool is_position_known =
+      accounts_.read_account(account_index).last_match_number == cancel.break_number;
+  steps_.add_step([=, this, index = orders_.get_account_orders(account_index).list.get_first(),
+                   free_quantity = is_position_known ? cancel.max_quantity : 0]() mutable {
+    if (index == kNoOrder) {
+      return true;
     }
-    steps_.add_step([this, next_index = first_index]() mutable {
-      const OrderIndex index = std::exchange(
-          next_index, orders_.get_levels().find_next_order(orders_.get_node(next_index)));
-      if (orders_.read_order(index).flags.get_policy().get_cross() != CrossType::kNone) {
-        cancel_order(index, CancelReason::kImmediateOrCancel);
-      }
-      return next_index == kNoOrder;
-    });
-  }
-}
-
-void MassCanceler::cancel_best_orders(InstrumentId instrument_id,
-                                      std::function<bool(const Order&)> is_selected,
-                                      CancelReason reason) {
-  steps_.add_step([=, this, is_selected = std::move(is_selected)] {
-    for (const BookLane lane : kBookLanes) {
-      for (const bool is_bid : {true, false}) {
-        const OrderIndex index = orders_.get_levels().find_best_order(
-            PriceLevels::get_book_index(instrument_id, is_bid, lane));
-        if (index != kNoOrder && is_selected(orders_.read_order(index))) {
-          cancel_order(index, reason);
-          return false;
-        }
+    const OrderIndex next_index = orders_.get_node(index).account_links.next;
+    jobs_.settle_order(index);
+    const Order& order = orders_.read_order(std::exchange(index, next_index));
+    if (is_buy(order.side) != cancel.is_buy || !Filter{cancel.instrument_id}.is_selected(order)) {
+      return false;
+    }
+    if (order.open_quantity <= free_quantity) {  // A free slot has none.
+      free_quantity -= order.open_quantity;
+      return false;
+    }
+    for (const Side side : kSides) {
+      if (is_buy(side) == cancel.is_buy) {
+        steps_.add_action([=, this] {
+          cancel_orders(account_index, {cancel.instrument_id, side}, CancelReason::kSupervisory);
+        });
       }
     }
     return true;
@@ -154,10 +166,8 @@ void MassCanceler::cancel_candidates(AccountIndex account_index, Summary& summar
     if (heap.empty()) {
       return true;
     }
-    const OrderIndex index = orders_.get_ids().find_order(account_index, heap.front().order_id);
-    const Order& order = orders_.read_order(index);
-    if (index == kNoOrder || order.order_reference != heap.front().reference ||
-        !is_selected(order, filter) || try_cancel_order(index, reason)) {
+    const OrderIndex index = find_order(account_index, heap.front(), filter);
+    if (index == kNoOrder || try_cancel_order(index, reason)) {
       std::ranges::pop_heap(heap, std::greater{}, &Candidate::reference);
       heap.pop_back();
     }
@@ -173,7 +183,7 @@ void MassCanceler::cancel_from_order(OrderIndex first_index, Filter filter, Canc
   steps_.add_step([this, filter, reason, index = first_index]() mutable {
     const OrderIndex next_index = orders_.get_node(index).account_links.next;
     if (const Order& order = orders_.read_order(index);
-        order.open_quantity > 0 && is_selected(order, filter)) {
+        order.open_quantity > 0 && filter.is_selected(order)) {
       orders_.prefetch_order(next_index);
       orders_.prefetch_removal(orders_.get_node(next_index));
       if (!try_cancel_order(index, reason)) {
@@ -191,13 +201,15 @@ bool MassCanceler::try_cancel_order(OrderIndex index, CancelReason reason) {
     crosses_.settle_order(index);
     return false;
   }
-  cancel_order(index, reason);
-  return true;
-}
-
-void MassCanceler::cancel_order(OrderIndex index, CancelReason reason) {
+  if (!jobs_.is_empty()) [[unlikely]] {
+    jobs_.settle_order(index);
+    if (orders_.read_order(index).open_quantity == 0) {
+      return true;
+    }
+  }
   crosses_.on_reduction(index, 0);
   matcher_.cancel_order(index, reason);
+  return true;
 }
 
 void MassCanceler::Summary::add_order(const Order& order) {
@@ -208,7 +220,7 @@ void MassCanceler::Summary::add_order(const Order& order) {
 std::optional<MassCanceler::Candidate> MassCanceler::Summary::take_candidate(Filter filter) {
   const InstrumentId first_instrument_id =
       filter.instrument_id == kNoInstrument ? InstrumentId{} : filter.instrument_id;
-  for (const Side side : {Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt}) {
+  for (const Side side : kSides) {
     if (filter.side != Side{} && filter.side != side) {
       continue;
     }

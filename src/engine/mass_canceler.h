@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/book_jobs.h"
+#include "wire/break_context.h"
 
 namespace kestrel {
 
@@ -16,11 +17,7 @@ namespace kestrel {
 /// first.
 class MassCanceler {
  public:
-  /// kNoInstrument and Side{} select all.
-  struct Filter {
-    InstrumentId instrument_id = kNoInstrument;
-    Side side{};
-  };
+  using Filter = OrderFilter;
 
   MassCanceler(EngineAccountTable& accounts, OrderStore& orders, Matcher& matcher,
                CrossExecutor& crosses, BookJobs& jobs, StepQueue& steps)
@@ -31,20 +28,10 @@ class MassCanceler {
         jobs_{jobs},
         steps_{steps} {}
 
-  /// Without a filter, a large book gets a job.
+  /// More than a page of orders get a job.
   void cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason);
   void cancel_accounts(std::function<bool(AccountIndex)> is_selected, CancelReason reason);
-
-  // The next three require that no job exists.
-
-  /// Cancels the buys above the band and the sells below it. No other order can trade outside it,
-  /// because a taker's limit is within it. Also cancels the market orders, which were reserved for
-  /// the previous band. The instrument has no cross in progress.
-  void cancel_outside_band(const Instrument& instrument, CancelReason reason);
-  /// The instrument has no cross in progress.
-  void cancel_instrument(InstrumentId instrument_id, CancelReason reason);
-  /// Cancels the orders for an opening or a reopening. The instrument has no cross in progress.
-  void cancel_auction_orders(InstrumentId instrument_id);
+  void cancel_after_break(AccountIndex account_index, const BreakCancel& cancel);
 
   void on_side_changed(const Order& order);
   /// Call when the order table is replaced.
@@ -70,18 +57,20 @@ class MassCanceler {
   };
 
   void cancel_settled_orders(AccountIndex account_index, Filter filter, CancelReason reason);
-  /// Cancels the best order of each of the instrument's books, as long as it `is_selected`.
-  void cancel_best_orders(InstrumentId instrument_id, std::function<bool(const Order&)> is_selected,
-                          CancelReason reason);
   void extend_summary(AccountIndex account_index, Summary& summary);
   /// Drops the summary if most of its candidates are gone, which bounds its size.
   void drop_stale_summary(AccountIndex account_index);
   void cancel_candidates(AccountIndex account_index, Summary& summary, Filter filter,
                          CancelReason reason);
+  /// Returns kNoOrder unless `candidate` is an order that `filter` selects.
+  [[nodiscard]] OrderIndex find_order(AccountIndex account_index, Candidate candidate,
+                                      Filter filter) const;
+  /// Adds a job if `filter` selects more than a page of orders.
+  void cancel_or_add_job(AccountIndex account_index, Summary& summary, Filter filter,
+                         CancelReason reason);
   void cancel_from_order(OrderIndex first_index, Filter filter, CancelReason reason);
   /// Returns false if it has added a step that must first settle the order in its cross.
   bool try_cancel_order(OrderIndex index, CancelReason reason);
-  void cancel_order(OrderIndex index, CancelReason reason);
 
   EngineAccountTable& accounts_;
   OrderStore& orders_;

@@ -20,7 +20,8 @@ void TradingCommands::apply_action(const TradingAction& action) {
       auctioneer_.start_call(instrument_id, action.cross, action.duration_ms * 1ms);
       if (previous_cross != CrossType::kNone &&
           previous_cross != statuses_.get_status(instrument_id).cross) {
-        canceler_.cancel_auction_orders(instrument_id);
+        jobs_.cancel_instrument_orders(instrument_id, {InstrumentJobs::Job::Kind::kAuctionOnly,
+                                                       CancelReason::kImmediateOrCancel});
       }
     } else if (action.kind == kUncross) {
       auctioneer_.end_call(instrument_id);
@@ -28,7 +29,8 @@ void TradingCommands::apply_action(const TradingAction& action) {
       auctioneer_.refresh_instrument(instrument_id);
     }
     if (action.cancels_orders) {
-      canceler_.cancel_instrument(instrument_id, CancelReason::kHalted);
+      jobs_.cancel_instrument_orders(instrument_id,
+                                     {InstrumentJobs::Job::Kind::kAll, CancelReason::kHalted});
     }
   });
   auctioneer_.run_due_work();

@@ -1,16 +1,14 @@
 #pragma once
 
 #include "engine/auctioneer.h"
-#include "engine/mass_canceler.h"
 
 namespace kestrel {
 
 /// Applies the operators' halts, calls and price controls to the instruments of their scope.
 class TradingCommands {
  public:
-  TradingCommands(StatusTable& statuses, Auctioneer& auctioneer, MassCanceler& canceler,
-                  StepQueue& steps)
-      : statuses_{statuses}, auctioneer_{auctioneer}, canceler_{canceler}, steps_{steps} {}
+  TradingCommands(StatusTable& statuses, Auctioneer& auctioneer, BookJobs& jobs, StepQueue& steps)
+      : statuses_{statuses}, auctioneer_{auctioneer}, jobs_{jobs}, steps_{steps} {}
 
   /// These two only add steps.
   void apply_action(const TradingAction& action);
@@ -24,7 +22,7 @@ class TradingCommands {
 
   StatusTable& statuses_;
   Auctioneer& auctioneer_;
-  MassCanceler& canceler_;
+  BookJobs& jobs_;
   StepQueue& steps_;
 };
 

@@ -121,17 +121,24 @@ std::vector<LastTrade> list_last_trades(const ExchangeState& state) {
   return trades;
 }
 
+/// Adds what `last_trades` lacks of the instruments that have traded today: the match number, and
+/// the price that remains if all of those trades are broken.
 void append_last_matches(const ExchangeState& state, std::vector<GenesisEvent>& events) {
+  const auto append_change = [&](const LastPriceChange& change) {
+    const StreamEvent event = make_event(EventType::kLastPriceSet, kNoAccount, change);
+    events.push_back({.type = to_underlying(event.type), .body = event.body});
+  };
   const LastPrices& prices = state.get_last_prices();
   for (const Instrument& instrument : state.get_reference_data().get_instruments()) {
-    const LastPriceChange change{{instrument.symbol, instrument.id, instrument.engine_id},
-                                 prices.get_price(instrument.id),
-                                 prices.get_matches().get_match(instrument.id),
-                                 /*is_of_today=*/true};
-    if (change.price != Price{}) {
-      const StreamEvent event = make_event(EventType::kLastPriceSet, kNoAccount, change);
-      events.push_back({.type = to_underlying(event.type), .body = event.body});
+    if (const Price price = prices.get_price(instrument.id); price != Price{}) {
+      const TradingScope scope{instrument.symbol, instrument.id, instrument.engine_id};
+      append_change({scope, state.get_earlier_prices().get_price(instrument.id)});
+      append_change(
+          {scope, price, prices.get_matches().get_match(instrument.id), /*is_of_today=*/true});
     }
+  }
+  if (const UnpricedTrades trades = state.get_unpriced_trades(); !trades.is_empty()) {
+    append_change({.match_number = MatchNumber{to_underlying(trades.last_sequence)}});
   }
 }
 

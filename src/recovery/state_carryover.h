@@ -41,6 +41,7 @@ struct SectionCarryover {
     case kLastMatches:   // Without the predecessors, which the journal has.
     case kLoginRecords:  // The last login of each account.
     case kExecutedOrderIds:
+    case kUnpricedTrades:
     case kRequestLog:
     case kKillAuditRows:  // To the audit record.
     case kStream:         // To the trade journal.
@@ -56,6 +57,9 @@ struct SectionCarryover {
     case kSuspendedOwners:
     case kEarlierRuns:
     case kEngineSets:
+    // It also starts without orders.
+    case kBreakChecks:
+    case kUnfinishedCommands:
     // A request without an outcome is repeated by its sender.
     case kPendingWithdrawals:
     case kAdminBatches:
@@ -85,6 +89,8 @@ struct SectionCarryover {
     case kBreakCounts:
     case kOrders:
     case kBookJobs:
+    case kInstrumentJobs:
+    case kUnfinishedWork:
     case kScanBudgets:
     case kFeed:
     // Every group's sections.

@@ -120,15 +120,17 @@ void AdminActions::commit_withdrawal(CompletedRequest& request, const StreamEven
   }
 }
 
-void AdminActions::link_broken_trade(const BreakOrder& order, PreviousTrade previous) {
-  if (state_.get_rule_version() < RuleVersion::kRelease041) {
-    return;
-  }
+void AdminActions::link_broken_trade(const BreakOrder& order, const BreakContext& context) {
   LastMatches& matches = state_.get_last_prices().get_matches();
+  if (context.is_last_match && matches.get_match(order.instrument_id) == MatchNumber{}) {
+    matches.set_match(order.instrument_id, order.match_number);
+  }
+  if (context.has_earlier_price) {
+    state_.get_earlier_prices().set_price(order.instrument_id, context.previous_price);
+  }
   LastMatches::Match match;
-  if (previous.match_distance != 0) {
-    match = {MatchNumber{to_underlying(order.match_number) - previous.match_distance},
-             previous.price};
+  if (context.previous_number != MatchNumber{}) {
+    match = {context.previous_number, context.previous_price};
   } else if (get_generation(Sequence{to_underlying(order.match_number)}) ==
              state_.get_generation()) {
     match = matches.get_inherited_match(order.instrument_id);
@@ -159,7 +161,8 @@ void AdminActions::restore_last_price(InstrumentId instrument_id) {
 }
 
 // Nothing lies between the two events, so a journal's tail has both or is cut before them.
-void AdminActions::commit_break(CompletedRequest& request, const BreakReport& report) {
+std::array<StreamEvent, 2> AdminActions::commit_break(CompletedRequest& request,
+                                                      const BreakReport& report) {
   if (state_.get_rule_version() >= RuleVersion::kRelease041) {
     restore_last_price(report.order.instrument_id);
   }
@@ -171,6 +174,7 @@ void AdminActions::commit_break(CompletedRequest& request, const BreakReport& re
     publish_and_forward(request, event, select_engines(event));
     retained_credits_.measure_break(state_, event, select_engines(event));
   }
+  return events;
 }
 
 void AdminActions::commit_engine_set(CompletedRequest& request, StreamEvent event,

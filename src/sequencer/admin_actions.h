@@ -11,6 +11,7 @@
 #include "sequencer/pending_withdrawals.h"
 #include "sequencer/retained_credits.h"
 #include "sequencer/suspended_owners.h"
+#include "wire/break_context.h"
 
 namespace kestrel {
 
@@ -39,10 +40,10 @@ class AdminActions {
   /// The amount is reserved, or the account is killed and has it available. Records the outcome in
   /// `request`.
   void commit_withdrawal(CompletedRequest& request, const StreamEvent& event);
-  /// Publishes both events of the break, and records them in `request`.
-  void commit_break(CompletedRequest& request, const BreakReport& report);
+  /// Publishes both events of the break, records them in `request`, and returns them.
+  std::array<StreamEvent, 2> commit_break(CompletedRequest& request, const BreakReport& report);
   /// Records which trade sets the last price if the match of `order` would.
-  void link_broken_trade(const BreakOrder& order, PreviousTrade previous);
+  void link_broken_trade(const BreakOrder& order, const BreakContext& context);
   /// Prepares one account, instrument or balance for the open of `market`. Returns false, and does
   /// nothing, if `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index, const MarketState& market);

@@ -135,7 +135,16 @@ void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDeci
 }
 
 // The replies come last, so that a query that follows one sees the closed market or the kill.
-void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
+void AdminProcessor::on_command_applied(NodeId engine, const CommandApplied& confirmation) {
+  const Sequence sequence = confirmation.sequence;
+  if (confirmation.progress == CommandProgress::kStarted) {
+    return commands_.add_unfinished_command(sequence,
+                                            make_engine_mask(static_cast<EngineId>(engine.index)));
+  }
+  if (confirmation.progress == CommandProgress::kFinished) {
+    commands_.on_command_finished(engine, sequence);
+    return commands_.send_due_replies(engine);
+  }
   for (const StreamEvent& completion : actions_.on_command_applied(engine, sequence)) {
     awaited_bounds_.take_requests(completion.account_id, [&](CompletedRequest request) {
       commands_.raise_reply_sequence(request.sequence, completion.sequence);
@@ -153,7 +162,8 @@ void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
 void AdminProcessor::on_break_report(const BreakReport& report) {
   CompletedRequest request = breaks_.complete_break(report.order.match_number);
   const Sequence order_sequence = request.sequence;
-  actions_.commit_break(request, report);
+  break_checks_.begin_checks(state_, actions_.commit_break(request, report),
+                             select_first_engines(state_.get_market().engine_count), commands_);
   request_log_.add_request(request, /*keeps_min_count=*/request.refused_index != 0);
   commands_.extend_replies(order_sequence, request);
 }
@@ -219,6 +229,9 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
                         actions_.get_retained_credits());
   save_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
   save_optional_section(checkpoint, SectionTag::kPendingBands, actions_.get_band_sequences());
+  save_optional_section(checkpoint, SectionTag::kBreakChecks, break_checks_);
+  save_optional_section(checkpoint, SectionTag::kUnfinishedCommands,
+                        commands_.get_unfinished_commands());
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
@@ -236,6 +249,9 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
                         actions_.get_retained_credits());
   load_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
   load_optional_section(checkpoint, SectionTag::kPendingBands, actions_.get_band_sequences());
+  load_optional_section(checkpoint, SectionTag::kBreakChecks, break_checks_);
+  load_optional_section(checkpoint, SectionTag::kUnfinishedCommands,
+                        commands_.get_unfinished_commands());
 }
 
 void AdminProcessor::hash_part(std::size_t index) {
@@ -436,6 +452,27 @@ void AdminProcessor::prepare_market_open(std::size_t index) {
   }
 }
 
+// A price that the sequencer has is of the same or a later trade. A request without an instrument
+// ends the search.
+void AdminProcessor::adopt_old_price(std::size_t index) {
+  auto change = active_->batch[index].event.get_body<LastPriceChange>();
+  const Instrument* const instrument =
+      state_.get_reference_data().find_instrument(change.scope.instrument_id);
+  if (instrument != nullptr && !state_.get_unpriced_trades().is_empty() &&
+      state_.get_last_price(instrument->id) == Price{} && !is_broken(change.match_number)) {
+    change.scope = {instrument->symbol, instrument->id, instrument->engine_id};
+    change.match_number = change.is_of_today ? change.match_number : MatchNumber{};
+    actions_.commit_event(active_->outcome,
+                          make_event(EventType::kLastPriceSet, kNoAccount, change));
+  } else if (instrument == nullptr) {
+    state_.get_unpriced_trades() = {};
+  }
+  if (index + 1 == active_->batch.size()) {
+    active_->outcome.engine_mask = 0;  // A later command follows these at each engine.
+    complete_active_request(kOk);
+  }
+}
+
 void AdminProcessor::begin_phase(Step step) {
   active_->step = step;
   active_->next_index = 0;
@@ -490,7 +527,10 @@ void AdminProcessor::admit_request() {
     active_->dry_run = std::make_unique<DryRun>(state_);
     active_->has_unconfirmed_commands = !commands_.is_confirmed(state_.get_last_sequence());
     begin_phase(&AdminProcessor::check_import_part);
-  } else if (active_->batch.size() > 1) {
+  } else if (state_.get_rule_version() >= RuleVersion::kRelease041 &&
+             active_->batch[0].event.type == EventType::kLastPriceSet) {
+    begin_phase(&AdminProcessor::adopt_old_price);
+  } else if (active_->batch.size() > 1 && !has_break_context()) {
     active_->dry_run = std::make_unique<DryRun>(state_);
     const bool lists_refusals = state_.get_rule_version() >= RuleVersion::kRelease041 &&
                                 active_->batch[0].event.type == EventType::kInstrumentChanged &&
@@ -627,6 +667,12 @@ void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
   complete_active_request(active_->outcome.status);
 }
 
+bool AdminProcessor::has_break_context() const {
+  return active_->batch.size() == 2 && active_->batch[0].event.type == EventType::kBreakOrdered &&
+         is_break_context(active_->batch[1]) &&
+         state_.get_rule_version() >= RuleVersion::kRelease041;
+}
+
 void AdminProcessor::begin_break(const StreamEvent& event) {
   const MatchNumber match_number = event.get_body<BreakOrder>().match_number;
   if (const RequestStatus status = breaks_.check_match(match_number); status != kOk) {
@@ -635,8 +681,11 @@ void AdminProcessor::begin_break(const StreamEvent& event) {
   CompletedRequest& outcome = active_->outcome;
   outcome.request_date = request_log_.select_storage_date(outcome, get_date(active_->time.wall));
   actions_.commit_event(outcome, event);
-  actions_.link_broken_trade(event.get_body<BreakOrder>(),
-                             PreviousTrade::load_from(active_->batch[0]));
+  if (has_break_context()) {  // Otherwise it was sent before the activation, and counts as such.
+    const auto context = active_->batch[1].event.get_body<BreakContext>();
+    actions_.link_broken_trade(event.get_body<BreakOrder>(), context);
+    break_checks_.add_context(match_number, context);
+  }
   breaks_.add_pending_break(match_number, outcome);
   commands_.reply_when_applied(active_->peer, outcome, false);
   end_active_request();

@@ -11,6 +11,7 @@
 #include "sequencer/admin_actions.h"
 #include "sequencer/admin_validation.h"
 #include "sequencer/awaited_bounds.h"
+#include "sequencer/break_checks.h"
 #include "sequencer/dry_run.h"
 #include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
@@ -38,13 +39,14 @@ class AdminProcessor {
   void resume_request();
 
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision, EntryTime time);
-  void on_command_applied(NodeId engine, Sequence sequence);
+  void on_command_applied(NodeId engine, const CommandApplied& confirmation);
   void on_status_report(const InstrumentStatus& status) { actions_.on_status_report(status); }
   [[nodiscard]] const EngineCommands& get_engine_commands() const { return commands_; }
   [[nodiscard]] EngineSets& get_engine_sets() { return actions_.get_engine_sets(); }
   [[nodiscard]] RetainedCredits& get_retained_credits() { return actions_.get_retained_credits(); }
   void on_usage_report(NodeId engine, const UsageReport& report) {
     actions_.on_usage_report(engine, report);
+    break_checks_.on_usage_report(state_, static_cast<EngineId>(engine.index), report, commands_);
   }
   void on_break_report(const BreakReport& report);
   void on_channel_closed(NodeId peer);
@@ -52,6 +54,10 @@ class AdminProcessor {
   /// Ends an open day, as if the risk desk had asked for it.
   void close_market();
 
+  /// Returns whether this generation has ordered the break of the day's match.
+  [[nodiscard]] bool is_broken(MatchNumber match_number) const {
+    return breaks_.check_match(match_number) == RequestStatus::kAlreadyBroken;
+  }
   [[nodiscard]] const RequestLog& get_request_log() const { return request_log_; }
   [[nodiscard]] const ActionClock& get_action_clock() const { return action_times_.get_clock(); }
   /// Returns null unless the id has an outcome that no engine has yet to apply.
@@ -103,6 +109,7 @@ class AdminProcessor {
   void check_import_result(std::size_t index);
   void apply_import_part(std::size_t index);
   void prepare_market_open(std::size_t index);
+  void adopt_old_price(std::size_t index);
 
   void report_import_finding(std::size_t index, RequestStatus status, bool is_creation = false);
   [[nodiscard]] bool is_new_account(AccountId account_id) const;
@@ -119,6 +126,7 @@ class AdminProcessor {
   void record_creation(const StreamEvent& event);
   void record_ordered_action();
   void begin_withdrawal(const StreamEvent& event);
+  [[nodiscard]] bool has_break_context() const;
   void begin_break(const StreamEvent& event);
   void complete_request(NodeId peer, CompletedRequest request, std::size_t refused_index = 0);
   void complete_active_request(RequestStatus status, std::size_t refused_index = 0);
@@ -136,6 +144,7 @@ class AdminProcessor {
   AwaitedBounds awaited_bounds_;
   KillAuditRows kill_audit_rows_;
   TradeBreaks breaks_;
+  BreakChecks break_checks_;
   std::map<NodeId, Batch> batches_;  // What each peer has sent of its next request.
   std::optional<ActiveRequest> active_;
   std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_{XXH3_createState(),

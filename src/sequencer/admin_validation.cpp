@@ -369,9 +369,7 @@ tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminReque
   if (requester == nullptr) {
     return tl::unexpected{kOperatorRevoked};
   }
-  const bool has_previous_trade = request.event.type == EventType::kBreakOrdered &&
-                                  state.get_rule_version() >= RuleVersion::kRelease041;
-  if ((request.reserved != decltype(request.reserved){} && !has_previous_trade) ||
+  if (request.reserved != decltype(request.reserved){} ||
       request.removal > Removal::kRemoveAndRenumber) {
     return tl::unexpected{kInvalidArgument};
   }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "core/serialization.h"
-
 namespace kestrel {
 namespace {
 
@@ -41,6 +39,27 @@ void EngineCommands::repeat_event(const StreamEvent& event, EngineMask engines) 
 
 void EngineCommands::on_command_applied(NodeId engine, Sequence sequence) {
   applied_sequences_.at(engine.index) = sequence;
+}
+
+void EngineCommands::add_unfinished_command(Sequence sequence, EngineMask engines) {
+  unfinished_.commands.push_back({sequence, engines});
+  for (PendingReply& pending : pending_replies_) {
+    pending.reply.unconfirmed_engines |= pending.reply.sequence == sequence ? engines : 0;
+  }
+}
+
+void EngineCommands::on_command_finished(NodeId engine, Sequence sequence) {
+  const EngineMask mask = make_engine_mask(static_cast<EngineId>(engine.index));
+  const auto command = std::ranges::find_if(unfinished_.commands, [&](const auto& candidate) {
+    return candidate.sequence == sequence && (candidate.engines & mask) != 0;
+  });
+  if (command == unfinished_.commands.end()) {
+    return;
+  }
+  command->engines &= ~mask;
+  if (command->engines == 0) {
+    unfinished_.commands.erase(command);
+  }
 }
 
 void EngineCommands::send_due_replies(NodeId engine) {
@@ -119,6 +138,9 @@ EngineMask EngineCommands::select_unconfirmed_engines(Sequence sequence, EngineM
       unconfirmed_engines |= EngineMask{1} << index;
     }
   });
+  for (const UnfinishedCommands::Command& command : unfinished_.commands) {
+    unconfirmed_engines |= command.sequence == sequence ? command.engines & engines : 0;
+  }
   return unconfirmed_engines;
 }
 

@@ -4,9 +4,25 @@
 #include <vector>
 
 #include "channel/channel_table.h"
+#include "core/serialization.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
+
+/// The commands whose work continues at some engines after their confirmation. Only their own
+/// replies wait for it, so that it delays no kill. It is empty before RuleVersion::kRelease041.
+struct UnfinishedCommands {
+  struct Command {
+    Sequence sequence{};
+    EngineMask engines = 0;  // Each owes one CommandProgress::kFinished.
+  };
+
+  [[nodiscard]] bool is_empty() const { return commands.empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, commands); }
+  void load_state(Bytes& checkpoint) { load_field(checkpoint, commands); }
+
+  std::vector<Command> commands;
+};
 
 /// Forwards events to the engines, and withholds each request's final reply until they have applied
 /// its events.
@@ -26,6 +42,11 @@ class EngineCommands {
   void send_firm_control(const FirmControl& control, EngineMask engines);
   /// Does not reply, so that the caller can first publish what the confirmation completes.
   void on_command_applied(NodeId engine, Sequence sequence);
+  /// Makes the reply for the command of `sequence` also wait for a kFinished of each of `engines`.
+  /// Some engine has yet to confirm that command.
+  void add_unfinished_command(Sequence sequence, EngineMask engines);
+  /// Does not reply either.
+  void on_command_finished(NodeId engine, Sequence sequence);
   /// Sends the replies that the last confirmation of `engine` has changed.
   void send_due_replies(NodeId engine);
   /// Gives the withheld replies that have `old_sequence` the later `new_sequence`. They are sent
@@ -39,6 +60,10 @@ class EngineCommands {
   [[nodiscard]] bool is_confirmed(Sequence sequence, EngineMask engines = kAllEngines) const {
     return select_unconfirmed_engines(sequence, engines) == 0;
   }
+
+  /// They have a checkpoint section of their own.
+  [[nodiscard]] UnfinishedCommands& get_unfinished_commands() { return unfinished_; }
+  [[nodiscard]] const UnfinishedCommands& get_unfinished_commands() const { return unfinished_; }
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
@@ -58,6 +83,7 @@ class EngineCommands {
   std::array<Sequence, kMaxEngineCount> sent_sequences_{};  // Of each engine's newest command.
   std::array<Sequence, kMaxEngineCount> applied_sequences_{};
   std::vector<PendingReply> pending_replies_;
+  UnfinishedCommands unfinished_;
 };
 
 }  // namespace kestrel

@@ -29,10 +29,16 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
         .set_price(static_cast<InstrumentId>(index), price);
   }
   for (const GenesisEvent& event : genesis.reference_events) {
-    if (event.type == to_underlying(EventType::kLastPriceSet)) {
-      const auto change = load_value<LastPriceChange>(event.body);
+    if (event.type != to_underlying(EventType::kLastPriceSet)) {
+      continue;
+    }
+    if (const auto change = load_value<LastPriceChange>(event.body); change.scope.is_market()) {
+      unpriced_trades_.last_sequence = Sequence{to_underlying(change.match_number)};
+    } else if (change.is_of_today) {
       last_prices_.get_matches().inherit_match(change.scope.instrument_id,
                                                {change.match_number, change.price});
+    } else {
+      earlier_prices_.set_price(change.scope.instrument_id, change.price);
     }
   }
 }
@@ -55,6 +61,9 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
         last_prices_.set_price(change.scope.instrument_id,
                                change.is_of_today ? change.price : Price{});
         last_prices_.get_matches().set_match(change.scope.instrument_id, change.match_number);
+        if (!change.is_of_today) {
+          earlier_prices_.set_price(change.scope.instrument_id, change.price);
+        }
       }
       continue;
     }

@@ -68,6 +68,9 @@ class ExchangeState {
   [[nodiscard]] const LastPrices& get_last_prices() const { return last_prices_; }
   [[nodiscard]] LastPrices& get_earlier_prices() { return earlier_prices_; }
   [[nodiscard]] const LastPrices& get_earlier_prices() const { return earlier_prices_; }
+  /// Likewise.
+  [[nodiscard]] UnpricedTrades& get_unpriced_trades() { return unpriced_trades_; }
+  [[nodiscard]] const UnpricedTrades& get_unpriced_trades() const { return unpriced_trades_; }
   /// Returns the price of the newest trade of any day, or 0.
   [[nodiscard]] Price get_last_price(InstrumentId instrument_id) const {
     const Price price = last_prices_.get_price(instrument_id);
@@ -118,6 +121,7 @@ class ExchangeState {
   LedgerStore ledgers_;
   LastPrices last_prices_;
   LastPrices earlier_prices_;
+  UnpricedTrades unpriced_trades_;
   ReferenceData reference_data_;
   AccountLinks account_links_{genesis_};
   /// The newest event of each key. With the genesis, they are the checkpoint of `reference_data_`.

@@ -7,6 +7,7 @@
 #include "core/ids.h"
 #include "core/money.h"
 #include "core/serialization.h"
+#include "sequencer/trade_periods.h"
 
 namespace kestrel {
 
@@ -35,6 +36,15 @@ class LastMatches {
     return index < numbers_.size() ? numbers_[index] : MatchNumber{};
   }
 
+  /// Call it after the set_match of the trades through `sequence`.
+  void on_trades(Sequence sequence) { periods_.on_trades(sequence, numbers_); }
+  [[nodiscard]] const TradePeriods& get_periods() const { return periods_; }
+
+  /// Earlier rules, which kept no match numbers, have sequenced the day through `sequence`.
+  void set_activation_sequence(Sequence sequence) { activation_sequence_ = sequence; }
+  /// Returns 0 unless the activation was in this day and generation.
+  [[nodiscard]] Sequence get_activation_sequence() const { return activation_sequence_; }
+
   /// `match` is the instrument's last one of this day in an earlier generation.
   void inherit_match(InstrumentId instrument_id, const Match& match) {
     set_match(instrument_id, match.number);
@@ -59,18 +69,32 @@ class LastMatches {
     return match;
   }
 
-  [[nodiscard]] bool is_empty() const { return numbers_.empty() && predecessors_.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return numbers_.empty() && predecessors_.empty() && activation_sequence_ == Sequence{};
+  }
   void save_state(CheckpointWriter& checkpoint) const {
-    save_fields(checkpoint, numbers_, inherited_matches_, predecessors_);
+    save_fields(checkpoint, numbers_, inherited_matches_, predecessors_, periods_,
+                activation_sequence_);
   }
   void load_state(Bytes& checkpoint) {
-    load_fields(checkpoint, numbers_, inherited_matches_, predecessors_);
+    load_fields(checkpoint, numbers_, inherited_matches_, predecessors_, periods_,
+                activation_sequence_);
   }
 
  private:
   std::vector<MatchNumber> numbers_;  // Indexed by InstrumentId.
   std::map<InstrumentId, Match> inherited_matches_;
   std::map<MatchNumber, Match> predecessors_;
+  TradePeriods periods_;
+  Sequence activation_sequence_{};
+};
+
+/// Rules before version 3 recorded no prices, and a genesis of version 3 has none. So after the
+/// activation, an admin node checks the earlier trades once; see supply_old_prices.
+struct UnpricedTrades {
+  [[nodiscard]] bool is_empty() const { return last_sequence == Sequence{}; }
+
+  Sequence last_sequence{};  // Before the activation; 0 once they are checked.
 };
 
 }  // namespace kestrel

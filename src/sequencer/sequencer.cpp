@@ -2,6 +2,7 @@
 
 #include "core/checkpoint_section.h"
 #include "sequencer/operator_validation.h"
+#include "wire/trade_lookup.h"
 
 namespace kestrel {
 
@@ -73,6 +74,8 @@ void Sequencer::set_rule_version(RuleVersion version) {
   if (version >= RuleVersion::kRelease041 && rule_version_ < RuleVersion::kRelease041) {
     // Earlier rules kept one price, of any day. It is what remains if all later trades are broken.
     state_.get_earlier_prices().merge_prices(state_.get_last_prices());
+    state_.get_last_prices().get_matches().set_activation_sequence(state_.get_last_sequence());
+    state_.get_unpriced_trades() = {state_.get_last_sequence()};
   }
   rule_version_ = version;
   state_.set_rule_version(version);
@@ -124,6 +127,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
   save_optional_section(checkpoint, SectionTag::kLastMatches,
                         state_.get_last_prices().get_matches());
+  save_optional_section(checkpoint, SectionTag::kUnpricedTrades, state_.get_unpriced_trades());
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
@@ -138,6 +142,28 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kEarlierPrices, state_.get_earlier_prices());
   load_optional_section(checkpoint, SectionTag::kLastMatches,
                         state_.get_last_prices().get_matches());
+  load_optional_section(checkpoint, SectionTag::kUnpricedTrades, state_.get_unpriced_trades());
+}
+
+void Sequencer::answer_trade_lookup(const Datagram& datagram, Transport& transport) const {
+  Bytes payload = datagram.payload;
+  const auto lookup = consume_value<TradeLookup>(payload);
+  if (!lookup) {
+    return;
+  }
+  const LastMatches& matches = state_.get_last_prices().get_matches();
+  const MatchNumber last_number = matches.get_match(lookup->instrument_id);
+  const TradeLookupReply reply{
+      .tag = lookup->tag,
+      .last_sequence = state_.get_last_sequence(),
+      .match_range = matches.get_periods().find_match_range(lookup->match_number),
+      .instrument_range = matches.get_periods().find_instrument_range(
+          lookup->instrument_id, last_number, lookup->max_sequence),
+      .last_match_number = last_number,
+      .activation_sequence = matches.get_activation_sequence(),
+      .unpriced_sequence = state_.get_unpriced_trades().last_sequence,
+      .is_broken = admin_.is_broken(lookup->match_number)};
+  transport.send(datagram.source, kTradeLookupReplyKind, to_bytes(reply), {});
 }
 
 void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& transport) const {
@@ -219,7 +245,7 @@ void Sequencer::on_message(NodeId /*engine*/, const StatusReport& report) {
 
 void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {
   if (engine.index < state_.get_market().engine_count) {
-    admin_.on_command_applied(engine, confirmation.sequence);
+    admin_.on_command_applied(engine, confirmation);
   }
 }
 
@@ -248,6 +274,9 @@ std::size_t Sequencer::apply_trades(Bytes messages) {
     offset += sizeof(Trade);
   } while (offset < end);
   publish_reports();
+  if (rule_version_ >= RuleVersion::kRelease041) [[likely]] {
+    state_.get_last_prices().get_matches().on_trades(state_.get_last_sequence());
+  }
   if (RetainedCredits& credits = admin_.get_retained_credits(); !credits.is_empty()) [[unlikely]] {
     credits.exclude_trades(state_, static_cast<EngineId>(command_peer_.index), messages.first(end));
   }

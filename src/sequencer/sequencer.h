@@ -44,6 +44,8 @@ class Sequencer final : public Service {
   [[nodiscard]] const AdminProcessor& get_admin_processor() const { return admin_; }
   /// Ignores a malformed kOutcomeRequest. Changes no state.
   void answer_outcome_request(const Datagram& datagram, Transport& transport) const;
+  /// Likewise, for kTradeLookupKind.
+  void answer_trade_lookup(const Datagram& datagram, Transport& transport) const;
 
  private:
   void repeat_added_instruments();

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/checkpoint_section.h"
+#include "wire/trade_lookup.h"
 
 namespace kestrel {
 
@@ -28,6 +29,8 @@ void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
     host_.on_datagram(datagram, now);
   } else if (datagram.kind == MessageKind::kOutcomeRequest && get_replica().is_serving()) {
     sequencer_.answer_outcome_request(datagram, transport_);
+  } else if (datagram.kind == kTradeLookupKind && get_replica().is_serving()) {
+    sequencer_.answer_trade_lookup(datagram, transport_);
   } else if (datagram.kind == kVersionReplyKind) {
     const auto version = upgrade_poll_.on_reply(datagram, now.monotonic);
     if (version && get_replica().is_leader()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -61,10 +62,18 @@ struct EngineCommand {
   StreamEvent event;
 };
 
+/// Only kApplied is in the order of the sequences. The others require RuleVersion::kRelease041.
+enum class CommandProgress : std::uint8_t {
+  kApplied,
+  kStarted,  // Precedes the command's kApplied. Its work continues until a kFinished.
+  kFinished,
+};
+
 /// Follows every trade that the engine made before it applied the command of `sequence`.
 struct CommandApplied {
   MessageType type = MessageType::kCommandApplied;
-  std::array<std::uint8_t, 7> padding{};
+  CommandProgress progress{};
+  std::array<std::uint8_t, 6> padding{};
   Sequence sequence{};
 };
 
@@ -237,9 +246,8 @@ struct AdminRequest {
   /// Only asks for the id's outcome. A new id gets kRequestIdConflict, and stays unused. Not
   /// hashed.
   Flag is_repeat_only = false;
-  std::uint32_t precondition_hash = 0;  // Of what the sender has checked. It is only hashed.
-  std::array<std::uint8_t, 4>
-      reserved{};  // The sequencer refuses any value but 0. See PreviousTrade.
+  std::uint32_t precondition_hash = 0;     // Of what the sender has checked. It is only hashed.
+  std::array<std::uint8_t, 4> reserved{};  // The sequencer refuses any value but 0.
   RequestedEvent event;
   // CompletedRequest::request_hash covers no field below, as in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
@@ -252,34 +260,24 @@ struct AdminRequest {
 
 static_assert(sizeof(AdminRequest) == 96, "stored logs and checkpoints have this size");
 
-/// The trade that precedes a broken match in its instrument, day and generation, unless an earlier
-/// generation has broken it. Under RuleVersion::kRelease041, a request for a kBreakOrdered has it
-/// in `precondition_hash` and `reserved`, because the event's body is full.
-struct PreviousTrade {
-  std::uint32_t match_distance = 0;  // The difference of the match numbers. 0 if there is none.
-  Price price{};
-
-  [[nodiscard]] static PreviousTrade load_from(const AdminRequest& request) {
-    return {request.precondition_hash, std::bit_cast<Price>(request.reserved)};
-  }
-  void store_in(AdminRequest& request) const {
-    request.precondition_hash = match_distance;
-    request.reserved = std::bit_cast<decltype(request.reserved)>(price);
-  }
-};
+/// Returns whether `request` has a BreakContext, for the kBreakOrdered that precedes it.
+[[nodiscard]] inline bool is_break_context(const AdminRequest& request) {
+  return request.event.type == EventType::kTradeBroken && request.event.account_id == kNoAccount;
+}
 
 /// Returns the part of `request` that tells a duplicate from another request with the same id.
 [[nodiscard]] inline auto get_hashed_bytes(AdminRequest request) {
+  constexpr std::size_t kSize = offsetof(AdminRequest, request_id_high);
   request.request_hour = {};
   request.operator_id = {};
   request.is_repeat_only = false;
   if (request.event.type == EventType::kBreakOrdered) {  // A later day has no terms for the match.
     request.event = make_event(request.event.type, request.event.account_id,
                                request.event.get_body<MatchNumber>());
-    PreviousTrade{}.store_in(request);
+    request.is_continued = false;
   }
-  return load_value<std::array<std::byte, offsetof(AdminRequest, request_id_high)>>(
-      to_bytes(request));
+  const Bytes bytes = to_bytes(request).first(is_break_context(request) ? 0 : kSize);
+  return boost::container::static_vector<std::byte, kSize>{bytes.begin(), bytes.end()};
 }
 
 /// The final reply is sent once the request has taken effect at every engine that it concerns.

@@ -156,7 +156,8 @@ def test_exports_agree_on_each_trade_of_a_busy_account(cluster, desk, viewers):
     numbers = []
     for viewer in viewers.values():
         own_numbers = sorted(row["match_number"] for row in viewer.export_trades())
-        assert own_numbers == sorted(row["match_number"] for row in viewer.export_orders()
+        assert own_numbers == sorted(row["match_number"]
+                                     for row in viewer.export_orders("--allow-gaps")
                                      if row["event"] == "executed")
         numbers += own_numbers
     assert sorted(numbers) == sorted(row["match_number"]

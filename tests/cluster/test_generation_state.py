@@ -10,6 +10,7 @@ from support.risk_desk import RiskDesk
 from support.session import BALANCE, SYMBOLS, open_session
 from support.standby import LONG_TIMEOUT
 from support.waiting import wait_until
+from test_rolling_upgrade import wait_for_activation
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 UNCONFIRMED_EXIT_CODE = 2
@@ -149,10 +150,9 @@ def test_day_without_a_known_start_has_no_break(stored_cluster):  # noqa: F811
                         trade["sequence"])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/upgrade_forgets_last_price.md")
 @pytest.mark.parametrize("release", ["1d88627"])
 def test_upgrade_from_0_3_1_keeps_the_last_price(stored_cluster):  # noqa: F811
+    wait_for_activation(stored_cluster, 4)
     desk = RiskDesk(stored_cluster)
     last_prices = {trade["symbol"]: trade["price"] for trade in desk.export_trades()}
     desk.end_day()

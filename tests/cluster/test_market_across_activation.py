@@ -7,9 +7,6 @@ import pytest
 from test_prices_after_breaks import Market
 from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
-KNOWN_BUG = pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError,
-                              strict=True)
-
 
 @pytest.fixture
 def market(start_exchange):
@@ -45,7 +42,6 @@ def test_break_returns_to_the_price_of_a_day_before_the_activation(market):
     assert market.fetch_closing_price() == 105
 
 
-@KNOWN_BUG
 def test_break_of_a_trade_before_the_activation_restores_the_price(market):
     _, match_number = market.execute_matches(105, 108)
     activate_rules(market)
@@ -53,9 +49,38 @@ def test_break_of_a_trade_before_the_activation_restores_the_price(market):
     assert market.fetch_closing_price() == 105
 
 
-@KNOWN_BUG
 def test_break_skips_a_trade_that_was_broken_before_the_activation(market):
     market.break_trade(market.execute_matches(105, 108)[1])
     activate_rules(market)
     market.break_trade(*market.execute_matches(109))
+    assert market.fetch_closing_price() == 105
+
+
+@pytest.mark.parametrize("has_new_generation", [False, True])
+def test_breaks_of_all_trades_before_the_activation_return_to_an_earlier_day(
+        market, has_new_generation):
+    market.break_trade(market.execute_matches(105, 106)[1])
+    for _ in range(2):
+        market.desk.end_day()
+        market.desk.start_day()
+    match_numbers = market.execute_matches(108, 109)
+    activate_rules(market)
+    for match_number in match_numbers:
+        market.break_trade(match_number)
+    if has_new_generation:
+        market.restart_in_new_generation()
+    assert market.fetch_closing_price() == 105
+
+
+def test_break_of_an_older_trade_before_the_activation_keeps_the_price(market):
+    match_number, _ = market.execute_matches(105, 108)
+    activate_rules(market)
+    market.break_trade(match_number)
+    assert market.fetch_closing_price() == 108
+
+
+def test_activation_restores_the_prices_that_a_new_generation_of_earlier_rules_lost(market):
+    market.break_trade(market.execute_matches(105, 108)[1])
+    market.restart_in_new_generation()
+    activate_rules(market)
     assert market.fetch_closing_price() == 105

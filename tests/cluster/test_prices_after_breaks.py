@@ -78,7 +78,8 @@ def test_broken_trade_is_no_volatility_anchor(market):
     market.execute_matches(101)
 
 
-@pytest.mark.parametrize("procedure", ["restart", "move", "new generation", "restore"])
+@pytest.mark.parametrize("procedure", ["restart", "move", "new generation", "restore",
+                                       "move and new generation"])
 def test_corrected_price_is_carried(market, tmp_path, procedure):
     match_numbers = market.execute_matches(101, 102, 103, 104)
     for index in 3, 1:
@@ -86,16 +87,16 @@ def test_corrected_price_is_carried(market, tmp_path, procedure):
     if procedure == "restart":
         market.cluster.run_command("down")
         market.cluster.start_nodes()
-    elif procedure == "move":
+    elif procedure.startswith("move"):
         market.desk.end_day()
         market.desk.run_command("instrument move", f"{SYMBOLS[0]}=1")
     elif procedure == "restore":
         market.cluster.run_command("backup", tmp_path / "backup")
         restore_backup(market.cluster, tmp_path / "backup")
-    else:
+    if procedure.endswith("new generation"):
         market.restart_in_new_generation()
     market.break_trade(match_numbers[2])
-    if procedure == "move":
+    if procedure.startswith("move"):
         market.desk.start_day()
     assert market.fetch_closing_price() == 101
 
@@ -109,7 +110,6 @@ def test_break_returns_to_the_trades_of_an_earlier_generation(market):
     assert market.fetch_closing_price() == 101
 
 
-@pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError, strict=True)
 def test_break_returns_to_a_trade_two_generations_earlier(market):
     market.execute_matches(105)
     market.restart_in_new_generation()
@@ -119,7 +119,6 @@ def test_break_returns_to_a_trade_two_generations_earlier(market):
     assert market.fetch_closing_price() == 105
 
 
-@pytest.mark.xfail(reason="broken_trade_sets_later_prices", raises=AssertionError, strict=True)
 def test_break_in_a_new_generation_returns_to_the_previous_day(market):
     market.execute_matches(101)
     market.desk.end_day()

@@ -146,8 +146,8 @@ def test_break_binds_a_net_account_whose_gateway_lags(start_exchange):
     desk.apply_action("account set-mode 1 net")
     trader, other = open_session(cluster), open_session(cluster, LARGE_ACCOUNT_IDS[0], 1)
     match_number = make_trade(trader, other, FULL_QUANTITY // 2)
-    trader.enter_order(FULL_QUANTITY + 1, side="S", symbol=SYMBOLS[1])
-    wait_for_value(lambda: fetch_filled(desk, 1), "500000.0000")
+    make_trade(other, trader, FULL_QUANTITY + 1, SYMBOLS[1])
+    wait_for_value(lambda: fetch_filled(desk, 1), "1500100.0000")
     cluster.gateways[0].set_fault_rules({"kinds": STREAM_KINDS, "drop": 1})
     desk.fetch_json("trades break", match_number, *REASON)
     trader.expect_report(BrokenTrade)
@@ -156,7 +156,7 @@ def test_break_binds_a_net_account_whose_gateway_lags(start_exchange):
     desk.apply_action("firm set-warning north 90")
 
     trader.expect_order_reject(RejectReason.INSUFFICIENT_BALANCE, side="S", symbol=SYMBOLS[1])
-    trader.spend_remaining_balance(FULL_QUANTITY)
+    trader.spend_remaining_balance(2 * FULL_QUANTITY + 1)
     firm = desk.fetch_json("firm show north")
     assert (firm["credit"], firm["used"]) == ("1000100.0000", "1000100.0000")
 
@@ -365,16 +365,6 @@ def test_break_of_one_match_keeps_its_auction_in_the_prices(cluster, desk):
     break_trade(desk, first_match_number)
     wait_for_value(lambda: desk.fetch_json("market depth", SYMBOLS[0])["trades"], [])
     assert fetch_last_trade() == (None, None)
-
-
-@pytest.mark.xfail(reason="break-exceeds-limit", raises=AssertionError, strict=True)
-def test_break_leaves_no_open_order_above_a_net_balance(cluster, desk):
-    desk.apply_action("account set-mode 1 net")
-    trader, other = open_session(cluster), open_session(cluster, LARGE_ACCOUNT_IDS[0], 1)
-    match_number = make_trade(trader, other, 1)
-    trader.enter_order(FULL_QUANTITY + 1, side="S", symbol=SYMBOLS[1])
-    break_trade(desk, match_number)
-    assert desk.fetch_json("account show 1")["open_order_count"] == 0
 
 
 @pytest.mark.parametrize("kill_count", [1, 2, 3])

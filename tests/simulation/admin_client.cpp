@@ -131,6 +131,15 @@ void AdminClient::submit_import(const std::vector<StreamEvent>& events,
   add_request(std::move(request));
 }
 
+void AdminClient::submit_break(const BreakOrder& order, const BreakContext& context) {
+  if (truth_.environment.scenario.genesis.rule_version < RuleVersion::kRelease041) {
+    return submit_event(EventType::kBreakOrdered, kNoAccount, order);
+  }
+  add_request(
+      {{{.is_continued = true, .event = make_event(EventType::kBreakOrdered, kNoAccount, order)},
+        context.make_request()}});
+}
+
 void AdminClient::submit_transfer(EventType type, AccountId account_id, std::int64_t amount,
                                   SuccessHandler on_success) {
   submit_event(type, account_id, Transfer{.amount = Money{amount}}, std::move(on_success));
@@ -254,7 +263,7 @@ void AdminClient::on_reply(const AdminReply& reply) {
     queue_request(request);  // The other copy may still succeed.
     return;
   }
-  if (request.batch.size() > 1) {
+  if (request.batch.size() > 1 && !is_break_context(request.batch.back())) {
     check_import_reply(request, reply);
   }
   request.is_answered = true;
@@ -372,14 +381,21 @@ void AdminClient::check_success(const Request& request, Sequence reply_sequence)
   }
   const bool is_move =
       expected.type == kWithdrawal && expected.get_body<CreditMove>().has_recipient;
-  part_sequence = part_sequence - request.batch.size() - (is_move ? 1 : 0);
-  for (const AdminRequest& part : request.batch) {
+  const std::span parts =
+      std::span{request.batch}.first(expected.type == kBreakOrdered ? 1 : request.batch.size());
+  part_sequence = part_sequence - parts.size() - (is_move ? 1 : 0);
+  for (const AdminRequest& part : parts) {
     part_sequence = part_sequence + 1;
     checks.require(is_event_of_request(truth_.find_event(part_sequence), part.event),
                    Check::kDurableAck, "admin request {} is not committed at sequence {}",
                    request_id, part_sequence);
   }
   truth_.controls.on_confirmation(expected, sequence);
+  if (is_break_context(request.batch.back()) && has_type(sequence, kTradeBroken) &&
+      truth_.find_event(sequence)->account_id != truth_.find_event(sequence - 1)->account_id) {
+    check_break_cancels(*truth_.find_event(sequence - 1));
+    check_break_cancels(*truth_.find_event(sequence));
+  }
   if (expected.type == kBalanceSet || expected.type == kExposureModeSet ||
       expected.type == kBreakOrdered || expected.type == kPositionLimitSet ||
       expected.type == kInstrumentLimitsSet || is_firm_action(expected, FirmAction::kKill) ||
@@ -389,6 +405,39 @@ void AdminClient::check_success(const Request& request, Sequence reply_sequence)
       has_type(sequence, kLoginDisabled)) {
     checks.require(std::ranges::min(truth_.command_sequences) >= sequence, Check::kProtocol,
                    "admin request {} was confirmed before every engine committed it", request_id);
+  }
+}
+
+// Each limit counts with its highest value since the break.
+void AdminClient::check_break_cancels(const StreamEvent& event) const {
+  const auto execution = event.get_body<TradeBreak>();
+  const bool is_buy_side = !is_buy(execution.side);
+  const TrueAccount& account = truth_.accounts.at(event.account_id);
+  if (truth_.committed_sequence > truth_.get_last_sequence() ||
+      account.sum_later_breaks(event.sequence, is_buy_side) > 0) {
+    return;
+  }
+  std::int64_t max_exposure = 0;
+  std::int64_t max_position = 0;
+  for (const TrueLedger& ledger :
+       std::span{&account.find_ledger_at(event.sequence), &account.get_ledger() + 1}) {
+    max_exposure = std::max(max_exposure, ledger.is_net() ? ledger.balance : INT64_MAX);
+    max_position =
+        std::max(max_position, ledger.get_max_position(execution.instrument_id, is_buy_side));
+  }
+  for (const auto& [order_id, order] : account.orders) {
+    if (order.open_quantity == 0 || is_buy(order.side) != is_buy_side) {
+      continue;
+    }
+    truth_.environment.checks.require(
+        account.get_net_exposure(is_buy_side) <= max_exposure, Check::kExposure,
+        "order {} of account {} exceeds its net balance after a break", order_id, event.account_id);
+    truth_.environment.checks.require(
+        order.instrument_id != execution.instrument_id ||
+            account.count_position(order.instrument_id, is_buy_side, order.day_number) <=
+                max_position,
+        Check::kAccountLimit, "order {} of account {} exceeds its position limit after a break",
+        order_id, event.account_id);
   }
 }
 

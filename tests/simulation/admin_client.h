@@ -12,6 +12,7 @@
 #include "core/result.h"
 #include "simulation/ground_truth.h"
 #include "wire/admin_messages.h"
+#include "wire/break_context.h"
 
 namespace kestrel::simulation {
 
@@ -44,6 +45,7 @@ class AdminClient {
   /// at `invalid_index` and change nothing.
   void submit_import(const std::vector<StreamEvent>& events,
                      std::optional<std::size_t> invalid_index, SuccessHandler on_success);
+  void submit_break(const BreakOrder& order, const BreakContext& context);
   /// Resends the newest request if it is unanswered, or else any request that has succeeded.
   void submit_duplicate();
 
@@ -77,6 +79,8 @@ class AdminClient {
   void check_success(const Request& request, Sequence reply_sequence) const;
   /// Returns the sequence of the event of `request`, which a kill's or a close's reply follows.
   [[nodiscard]] Sequence check_bound(const Request& request, Sequence reply_sequence) const;
+  /// `event` is a kTradeBroken whose request is confirmed.
+  void check_break_cancels(const StreamEvent& event) const;
   void check_issue_order(const Request& request) const;
   void check_supersession(const Request& request) const;
 

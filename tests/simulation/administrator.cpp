@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "stream/positions.h"
+
 namespace kestrel::simulation {
 
 using enum EventType;
@@ -423,9 +425,11 @@ void Administrator::change_firm() {
 /// The match is often recent, sometimes broken already, and sometimes of a day that has ended.
 void Administrator::break_trade() {
   std::vector<BreakOrder> orders;
+  std::map<AccountId, PositionTable> positions;
   std::uint32_t day_number = scenario_.genesis.market.day_number;
   for (std::size_t index = 0; index < truth_.events.size(); ++index) {
     const StreamEvent& event = truth_.events[index];
+    positions[event.account_id].apply_event(event);
     if (event.type == kMarketChanged) {
       day_number = event.get_body<MarketState>().day_number;
     } else if (event.type == kTradeReport &&
@@ -438,16 +442,19 @@ void Administrator::break_trade() {
     const std::size_t count =
         std::min<std::size_t>(random_.draw_value({2, 20, 200}), orders.size());
     const auto order = orders.rbegin() + static_cast<std::ptrdiff_t>(random_.draw_below(count));
-    AdminRequest request{.event = make_event(kBreakOrdered, kNoAccount, *order)};
+    BreakContext context{.position_sequence = truth_.get_last_sequence()};
     const auto previous = std::ranges::find(order + 1, orders.rend(), order->instrument_id,
                                             &BreakOrder::instrument_id);
     if (previous != orders.rend() && previous->day_number == order->day_number) {
-      PreviousTrade{static_cast<std::uint32_t>(to_underlying(order->match_number) -
-                                               to_underlying(previous->match_number)),
-                    previous->price}
-          .store_in(request);
+      context.previous_number = previous->match_number;
+      context.previous_price = previous->price;
     }
-    client_.submit_request(request);
+    const auto get_position = [&](BreakOrder::Party party) {
+      return positions[party.account_id].get_position(order->instrument_id).get_net_quantity();
+    };
+    context.buyer_position = get_position(order->buyer);
+    context.seller_position = get_position(order->seller);
+    client_.submit_break(*order, context);
   }
 }
 

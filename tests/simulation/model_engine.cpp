@@ -351,6 +351,8 @@ void ModelEngine::on_command(const StreamEvent& event) {
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
   } else if (event.type == EventType::kEngineSetChanged) {
     remove_account(event.get_body<EngineSetChange>());
+  } else if (event.type == EventType::kMassCancelOrdered && event.sequence == Sequence{}) {
+    cancel_after_break(event.account_id, event.get_body<BreakCancel>());
   } else if (event.type == EventType::kMassCancelOrdered) {
     cancel_account_orders(event.account_id, event.get_body<MassCancelOrder>().instrument_id);
   } else if (event.type == EventType::kPositionLimitSet) {
@@ -640,6 +642,7 @@ void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_
                                 quantity, price};
   TrueAccount& account = truth_.accounts[order.account_id];
   account.executions.insert(execution);
+  last_match_numbers_[order.account_id] = execution.match_number;
   account.executed_value += price * quantity;
   account.net_executed_value += (is_buy(order.side) ? 1 : -1) * price * quantity;
   order.executed_quantity += quantity;
@@ -667,6 +670,7 @@ void ModelEngine::break_trade(const BreakOrder& order) {
             account_id)) {
       return;
     }
+    last_match_numbers_[account_id] = MatchNumber{last_match_number_};
     std::prev(last)->second.broken_quantity += order.quantity;
     account.executed_value -= price * order.quantity;
     account.net_executed_value -= (is_buy ? 1 : -1) * price * order.quantity;
@@ -680,6 +684,24 @@ void ModelEngine::break_trade(const BreakOrder& order) {
     truth_.environment.coverage["sim_breaks_while_killed"] +=
         account.get_ledger().is_killed ? 1 : 0;
     truth_.check_exposure(account_id);
+  }
+}
+
+void ModelEngine::cancel_after_break(AccountId account_id, const BreakCancel& cancel) {
+  const auto is_selected = [&](const TrueOrder& order) {
+    return order.account_id == account_id && is_buy(order.side) == cancel.is_buy &&
+           (cancel.instrument_id == kNoInstrument || cancel.instrument_id == order.instrument_id);
+  };
+  std::uint64_t quantity = 0;
+  for (const TrueOrder* const order : resting_orders_) {
+    quantity += is_selected(*order) ? order->open_quantity : 0;
+  }
+  if (quantity >
+      (last_match_numbers_[account_id] == cancel.break_number ? cancel.max_quantity : 0)) {
+    ++truth_.environment
+          .coverage[cancel.instrument_id == kNoInstrument ? "sim_net_cancels_after_breaks"
+                                                          : "sim_position_cancels_after_breaks"];
+    cancel_orders(is_selected);
   }
 }
 

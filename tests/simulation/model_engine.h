@@ -8,6 +8,7 @@
 #include "simulation/ground_truth.h"
 #include "simulation/model_auction.h"
 #include "simulation/model_phases.h"
+#include "wire/break_context.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 
@@ -86,6 +87,7 @@ class ModelEngine {
   void execute_match(TrueOrder& maker, TrueOrder& taker, Quantity quantity, std::int64_t price);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
   void break_trade(const BreakOrder& order);
+  void cancel_after_break(AccountId account_id, const BreakCancel& cancel);
   void cancel_order(TrueOrder& order, Quantity remaining_quantity = 0);
   void cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected);
   void cancel_account_orders(AccountId account_id, InstrumentId instrument_id, Side side = {});
@@ -110,6 +112,7 @@ class ModelEngine {
   std::map<AccountId, Sequence> control_sequences_;
   std::map<InstrumentId, Sequence> instrument_control_sequences_;
   std::map<AccountId, Fence> fences_;
+  std::map<AccountId, MatchNumber> last_match_numbers_;  // Of an execution or a break.
   std::map<InstrumentId, ModelAuction> auctions_;
   std::vector<TrueOrder*> resting_orders_;  // Oldest first.
 };

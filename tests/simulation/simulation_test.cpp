@@ -123,6 +123,8 @@ constexpr const char* kRequiredCounters[] = {
     "sim_breaks_after_close",
     "sim_breaks_above_balance",
     "sim_breaks_while_killed",
+    "sim_net_cancels_after_breaks",
+    "sim_position_cancels_after_breaks",
     "sim_live_breaks",
     "sim_restated_breaks",
     "sim_auction_sells_above_limit",

@@ -64,8 +64,8 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
       const StreamEvent event = load_value<EngineCommand>(message).event;
       rules.on_command(event);
       if (event.type == EventType::kInstrumentChanged ||
-          (event.type == EventType::kTradingAction && event.sequence != Sequence{}) ||
-          event.type == EventType::kMassCancelOrdered) {
+          (event.sequence != Sequence{} && (event.type == EventType::kTradingAction ||
+                                            event.type == EventType::kMassCancelOrdered))) {
         return EngineRecord{EngineRecordType::kCommand, engine_id, kNoGateway, kNoAccount,
                             Epoch{to_underlying(event.sequence)}};
       }

@@ -85,13 +85,13 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
       kill_end_sequence_ = event.sequence;
       break;
     case EventType::kMassCancelOrdered:
+    case EventType::kTradeBroken:
       mass_cancel_sequence_ = event.sequence;
       break;
     case EventType::kLimitsChanged:
       has_automatic_cancels_ |=
           event.get_body<AccountLimits>().self_trade_prevention != SelfTradePrevention::kOff;
       break;
-    case EventType::kTradeBroken:
     case EventType::kBreakOrdered:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:

@@ -1,3 +1,4 @@
+#include "admin/actions/old_prices.h"
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "admin/trading_json.h"
@@ -121,6 +122,7 @@ ApiResult<Json> start_call(Call& call) {
   }
   KESTREL_RETURN_IF_ERROR(
       read_number(call, "duration_ms", 1, kMaxCallMilliseconds, action.duration_ms));
+  KESTREL_RETURN_IF_ERROR(supply_old_prices(call));
   return submit_event(call, EventType::kTradingAction, action);
 }
 
@@ -146,6 +148,7 @@ ApiResult<Json> set_trading_rules(Call& call) {
   if (rules == TradingRules{} && !change.is_reset) {
     return make_api_error(kInvalidArgument, "expected at least one rule, or reset (--reset)");
   }
+  KESTREL_RETURN_IF_ERROR(supply_old_prices(call));
   return submit_event(call, EventType::kTradingRulesChanged, change);
 }
 

@@ -183,8 +183,11 @@ std::optional<std::uint64_t> AuctionBreaks::fetch_broken_quantity(const Json& tr
         trade.at("price") != format_price(terms.price)) {
       continue;
     }
-    if (is_oldest && auction_end < number && !(auction_end = fetch_auction_end(*match))) {
-      return std::nullopt;
+    if (is_oldest && auction_end < number) {
+      auction_end = fetch_auction_end(*match);
+      if (!auction_end) {
+        return std::nullopt;
+      }
     }
     if (!is_oldest || trade.at("match_number") == fmt::format("{}", *auction_end)) {
       quantity += terms.quantity;

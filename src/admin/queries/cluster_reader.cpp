@@ -531,6 +531,24 @@ void ClusterReader::send_to_sequencers(MessageKind kind, Bytes request, Bytes bo
   }
 }
 
+ApiResult<TradeLookupReply> ClusterReader::look_up_trades(TradeLookup lookup,
+                                                          Sequence min_sequence) {
+  lookup.tag = ++last_tag_;
+  TradeLookupReply result;
+  const auto poll = make_retrying_poll(
+      [&](MonotonicTime) { send_to_sequencers(kTradeLookupKind, to_bytes(lookup)); });
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto reply = consume_value<TradeLookupReply>(datagram.payload);
+    if (reply && reply->tag == lookup.tag && reply->last_sequence >= min_sequence) {
+      result = *reply;
+      progress_ = Progress::kComplete;
+    }
+  };
+  return run_exchange(kSequencerName, poll, kTradeLookupReplyKind, on_reply).map([&] {
+    return result;
+  });
+}
+
 ApiResult<> ClusterReader::run_exchange(
     const char* source_name, const std::function<void(MonotonicTime)>& poll, MessageKind reply_kind,
     const std::function<void(const Datagram&, MonotonicTime)>& on_datagram) {

@@ -12,6 +12,7 @@
 #include "wire/engine_progress.h"
 #include "wire/exposure_messages.h"
 #include "wire/sequencer_messages.h"
+#include "wire/trade_lookup.h"
 
 namespace kestrel::admin {
 
@@ -107,6 +108,10 @@ class ClusterReader {
   [[nodiscard]] ApiResult<AccountPage> fetch_account_page(const AccountRequest& request);
   /// As fetch_account_page, but then returns a page with `is_trimmed`.
   [[nodiscard]] ApiResult<AccountPage> try_fetch_account_page(const AccountRequest& request);
+
+  /// The reply reflects at least `min_sequence`. Requires rule version 4.
+  [[nodiscard]] ApiResult<TradeLookupReply> look_up_trades(TradeLookup lookup,
+                                                           Sequence min_sequence);
 
   /// Returns the final outcomes that the sequencer reports within a short time.
   [[nodiscard]] std::map<RequestId, CompletedRequest> fetch_outcomes(

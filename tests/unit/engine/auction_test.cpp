@@ -352,7 +352,8 @@ TEST_F(AuctionTest, NoSliceOfAnImbalanceOrAPricingVisitsAllPrices) {
 /// Account 0 has three buys, which is a large book, and a halt waits for their auction.
 class HaltedAuctionTest : public AuctionTest {
  protected:
-  HaltedAuctionTest() {
+  explicit HaltedAuctionTest(RuleVersion version = kCurrentRuleVersion) {
+    engine_->set_rule_version(version);
     engine_->set_auction_units_per_entry(1);
     engine_->set_page_size(1);
     for (int count = 0; count < 3; ++count) {
@@ -364,22 +365,38 @@ class HaltedAuctionTest : public AuctionTest {
     apply_action({kMarketScope, kHalt});
   }
 
-  /// Returns the quantity of the auction.
-  std::uint64_t kill_other_account_after_mass_cancel() {
+  void kill_other_account_after_mass_cancel() {
     apply_message(MassCancelRequest{.account_id = AccountId{0}, .epoch = kFirstEpoch});
     apply_event(EventType::kAccountKilled, EpochChange{Epoch{9}}, AccountId{3});
-    EXPECT_EQ(get_status().auction_count, 1);
-    return get_status().auction_quantity;
   }
 };
 
-TEST_F(HaltedAuctionTest, KillCompletesItWithoutTheOrdersOfAPagedCancel) {
-  EXPECT_EQ(kill_other_account_after_mass_cancel(), 0);
+TEST_F(HaltedAuctionTest, KillPassesItAndItLacksTheOrdersOfAPagedCancel) {
+  kill_other_account_after_mass_cancel();
+  EXPECT_EQ(get_status().phase, TradingPhase::kCrossing);
+  EXPECT_EQ(harness_.peek_messages<CommandApplied>(make_sequencer_node()).back().sequence,
+            Sequence{sequence_});
+  advance_time({});
+  EXPECT_EQ(get_status().auction_count, 1);
+  EXPECT_EQ(get_status().auction_quantity, 0);
 }
 
-TEST_F(HaltedAuctionTest, LogOfRelease040KeepsTheExecutionsOfAPagedCancel) {
-  engine_->set_rule_version(RuleVersion::kRelease040);
-  EXPECT_EQ(kill_other_account_after_mass_cancel(), 1);
+class Release040HaltedAuctionTest : public HaltedAuctionTest {
+ protected:
+  Release040HaltedAuctionTest() : HaltedAuctionTest{RuleVersion::kRelease040} {}
+};
+
+TEST_F(Release040HaltedAuctionTest, KillCompletesItWithTheExecutionsOfAPagedCancel) {
+  kill_other_account_after_mass_cancel();
+  EXPECT_EQ(get_status().auction_count, 1);
+  EXPECT_EQ(get_status().auction_quantity, 1);
+}
+
+TEST_F(Release040HaltedAuctionTest, KillAfterTheActivationCompletesItWithoutThoseOrders) {
+  engine_->set_rule_version(RuleVersion::kRelease041);
+  kill_other_account_after_mass_cancel();
+  EXPECT_EQ(get_status().auction_count, 1);
+  EXPECT_EQ(get_status().auction_quantity, 0);
 }
 
 /// Expected to fail: K21 in journal/bugs.
@@ -522,11 +539,17 @@ TEST_P(LargeAuctionTest, OtherInstrumentsTradeDuringItAndAHaltCompletesIt) {
   EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 0);
 }
 
-TEST_P(LargeAuctionTest, HaltWithoutCancelsIsConfirmedAfterItUnlessAKillFollows) {
-  const auto is_confirmed = [this] {
-    return harness_.peek_messages<CommandApplied>(make_sequencer_node()).back().sequence ==
-           Sequence{sequence_};
+TEST_P(LargeAuctionTest, HaltWithoutCancelsFinishesAfterItButAKillDoesNot) {
+  const auto get_progress = [this](std::uint64_t sequence) {
+    std::vector<CommandProgress> progress;
+    for (const auto& message : harness_.peek_messages<CommandApplied>(make_sequencer_node())) {
+      if (message.sequence == Sequence{sequence}) {
+        progress.push_back(message.progress);
+      }
+    }
+    return progress;
   };
+  using enum CommandProgress;
   apply_action({kScope, kCall});
   enter_random_orders(true);
   apply_action({kScope, kUncross});
@@ -538,15 +561,18 @@ TEST_P(LargeAuctionTest, HaltWithoutCancelsIsConfirmedAfterItUnlessAKillFollows)
     apply_action({kMarketScope, kHalt});
   }
   ASSERT_EQ(get_status().phase, TradingPhase::kCrossing);
-  EXPECT_FALSE(is_confirmed() || get_status().is_halted);
+  const std::uint64_t halt_sequence = sequence_;
   if (GetParam() % 4 < 2) {
     apply_event(EventType::kAccountKilled, EpochChange{Epoch{9}}, AccountId{0});
-  } else {
-    advance_time(0s);
+    EXPECT_THAT(get_progress(sequence_), ElementsAre(kApplied));
   }
+  EXPECT_THAT(get_progress(halt_sequence), ElementsAre(kStarted, kApplied));
+  EXPECT_FALSE(get_status().is_halted);
+  advance_time(0s);
   auction_.run_auction();
   EXPECT_EQ(get_status().auction_quantity, auction_.quantity);
-  EXPECT_TRUE(is_confirmed() && get_status().is_halted);
+  EXPECT_THAT(get_progress(halt_sequence), ElementsAre(kStarted, kApplied, kFinished));
+  EXPECT_TRUE(get_status().is_halted);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeAuctionTest, testing::Range(0, 8));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <map>
 #include <random>
 
@@ -10,7 +8,9 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 using testing::SizeIs;
+using enum CommandProgress;
 
 constexpr NodeId kSequencer = make_sequencer_node();
 
@@ -46,9 +46,29 @@ class BookJobsTest : public EngineTest {
 
   void kill_account() { send_command(7, EventType::kAccountKilled, {}, EpochChange{Epoch{3}}); }
 
-  void expect_more_than_one_page() {
-    const std::uint64_t canceled_count = 6 - harness_.metrics.get_value("engine_open_orders");
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(canceled_count, 2), "canceled_count");
+  std::uint64_t count_open_orders() { return harness_.metrics.get_value("engine_open_orders"); }
+
+  void cancel_by_halt() {
+    Instrument instrument = make_instrument(0, 1);
+    instrument.engine_id = EngineId{1};
+    send_message(InstrumentHandover{.instrument = instrument}, kSequencer);
+    send_command(7, EventType::kTradingAction, kNoAccount,
+                 TradingAction{.kind = TradingAction::Kind::kHalt, .cancels_orders = true});
+  }
+
+  /// Cancels the sells below `price`.
+  void set_lower_band(std::uint32_t price) {
+    Instrument instrument = make_instrument(0, 1);
+    instrument.lower_band = Price{price};
+    send_command(7, EventType::kInstrumentChanged, kNoAccount, instrument);
+  }
+
+  std::vector<std::pair<std::uint64_t, CommandProgress>> take_confirmations() {
+    std::vector<std::pair<std::uint64_t, CommandProgress>> confirmations;
+    for (const auto& message : harness_.take_messages<CommandApplied>(kSequencer)) {
+      confirmations.emplace_back(to_underlying(message.sequence), message.progress);
+    }
+    return confirmations;
   }
 
   std::vector<std::uint32_t> list_restated_ids() {
@@ -155,27 +175,100 @@ TEST_F(BookJobsTest, TheCloseIsPagedAndPrecedesTheNextOpen) {
   EXPECT_FALSE(is_timer_due());
 }
 
-// The next three are expected to fail: K21 in journal/bugs.
-
-TEST_F(BookJobsTest, KnownBugFilteredMassCancelIsPaged) {
+TEST_F(BookJobsTest, AFilteredMassCancelIsPagedAndSparesOtherOrders) {
+  send_message(make_order(0, 7, Side::kBuy, 1, 50));
   send_message(MassCancelRequest{.epoch = kFirstEpoch, .side = Side::kSell});
-  expect_more_than_one_page();
+  send_message(make_order(0, 8, Side::kSell, 1, 120));
+  run_page();
+  EXPECT_GE(count_open_orders(), 6);
+  restart_from_checkpoint();
+  run_all_pages();
+  EXPECT_EQ(count_open_orders(), 2);
+  EXPECT_EQ(harness_.take_messages<OrderResponse>(kGatewayA).back().code,
+            to_underlying(MassCancelProgress::kFinished));
 }
 
-TEST_F(BookJobsTest, KnownBugCancelingHaltIsPaged) {
-  Instrument instrument = make_instrument(0, 1);
-  instrument.engine_id = EngineId{1};
-  send_message(InstrumentHandover{.instrument = instrument}, kSequencer);
+TEST_F(BookJobsTest, ATakerCanExecuteTheOrdersThatAFilteredCancelVisitsNext) {
+  for (std::uint32_t id = 7; id <= 9; ++id) {
+    send_message(make_order(0, id, Side::kBuy, 1, 50));
+  }
+  send_message(make_order(0, 10, Side::kSell, 10, 100));
+  send_message(make_order(0, 11, Side::kSell, 10, 99));
+  send_message(make_order(0, 12, Side::kBuy, 1, 50));
+  send_message(MassCancelRequest{.epoch = kFirstEpoch, .side = Side::kBuy});
+  engine_->set_page_size(1);
+  while (count_open_orders() > 9) {  // Until order 10 is next.
+    run_page();
+  }
+  send_message(make_order(1, 1, Side::kBuy, 20, 100));
+  send_message(make_order(1, 2, Side::kBuy, 1, 40));
+  send_message(make_order(1, 3, Side::kBuy, 1, 40));
+  send_message(make_order(1, 4, Side::kBuy, 1, 40));
+  run_all_pages();
+  EXPECT_EQ(engine_->get_account_totals(AccountId{0}).open_order_count, 6);
+  EXPECT_EQ(engine_->get_account_totals(AccountId{1}).open_order_count, 3);
+}
+
+TEST_F(BookJobsTest, AKillIsConfirmedBeforeTheCancelsOfAHaltHaveFinished) {
+  cancel_by_halt();
+  send_command(8, EventType::kAccountKilled, AccountId{1}, EpochChange{Epoch{3}});
+  EXPECT_EQ(count_open_orders(), 4);
+  EXPECT_THAT(take_confirmations(),
+              ElementsAre(Pair(7, kStarted), Pair(7, kApplied), Pair(8, kApplied)));
+  restart_from_checkpoint();
+  run_all_pages();
+  EXPECT_EQ(count_open_orders(), 0);
+  EXPECT_THAT(take_confirmations(), ElementsAre(Pair(7, kFinished)));
+}
+
+TEST_F(BookJobsTest, ALoginRestatesNoOrderThatAHaltHasCanceled) {
+  cancel_by_halt();
+  log_in(kGatewayB, 3);
+  EXPECT_EQ(count_open_orders(), 4);
+  run_all_pages();
+  EXPECT_THAT(take_responses(), SizeIs(6));
+  EXPECT_THAT(list_restated_ids(), IsEmpty());
+}
+
+TEST_F(BookJobsTest, ABandIsPagedAndNoOrderOutsideItExecutes) {
+  set_lower_band(106);
+  EXPECT_THAT(take_responses(), SizeIs(2));
+  send_message(make_order(1, 1, Side::kBuy, 1, 106));
+  EXPECT_THAT(take_responses(), testing::IsSupersetOf({"canceled:D 0/5 10 released 1050",
+                                                       "accepted 1/1 1 released 0"}));
+  EXPECT_EQ(harness_.take_messages<Trade>(kSequencer).at(0).price, Price{106});
+}
+
+TEST_F(BookJobsTest, TakersCancelAtMostAPageOfTheOrdersOutsideABand) {
+  for (std::uint32_t id = 7; id <= 3 * BookJobs::kPageSize; ++id) {
+    send_message(make_order(0, id, Side::kSell, 1, 100));
+  }
+  set_lower_band(106);
+  for (std::uint32_t id = 1; id <= 2; ++id) {
+    send_message(make_order(1, id, Side::kBuy, 1, 106));
+    EXPECT_EQ(harness_.take_messages<OrderResponse>(kGatewayA).back().code,
+              to_underlying(RejectReason::kOverloaded));
+  }
+  EXPECT_EQ(count_open_orders(), 2 * BookJobs::kPageSize - 2);
+  run_all_pages();
+  send_message(make_order(1, 3, Side::kBuy, 1, 106));
+  EXPECT_THAT(harness_.take_messages<Trade>(kSequencer), SizeIs(1));
+}
+
+TEST_F(BookJobsTest, AHaltLeavesAnotherJobToItsPages) {
+  log_in(kGatewayB, 3);
   send_command(7, EventType::kTradingAction, kNoAccount,
-               TradingAction{.kind = TradingAction::Kind::kHalt, .cancels_orders = true});
-  expect_more_than_one_page();
+               TradingAction{.kind = TradingAction::Kind::kHalt});
+  EXPECT_THAT(list_restated_ids(), IsEmpty());
+  EXPECT_THAT(take_confirmations(), ElementsAre(Pair(7, kApplied)));
 }
 
-TEST_F(BookJobsTest, KnownBugBandChangeIsPaged) {
-  Instrument instrument = make_instrument(0, 1);
-  instrument.lower_band = Price{200};
-  send_command(7, EventType::kInstrumentChanged, kNoAccount, instrument);
-  expect_more_than_one_page();
+TEST_F(BookJobsTest, Release040CancelsAnInstrumentAtOnce) {
+  engine_->set_rule_version(RuleVersion::kRelease040);
+  cancel_by_halt();
+  EXPECT_EQ(count_open_orders(), 0);
+  EXPECT_THAT(take_confirmations(), ElementsAre(Pair(7, kApplied)));
+  EXPECT_FALSE(is_timer_due());
 }
 
 TEST_F(BookJobsTest, EarlierRulesHaveNoJobs) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "engine_fixture.h"
 
@@ -14,6 +15,7 @@ using enum TradingAction::Kind;
 constexpr NodeId kSequencer = make_sequencer_node();
 constexpr std::uint32_t kAccountCount = 4;
 constexpr std::uint32_t kUpperBand = 110;
+constexpr std::array kFilterSides{Side{}, Side{}, Side::kBuy, Side::kSell, Side::kSellShort};
 
 using OpenQuantities = std::map<OrderId, Quantity>;
 
@@ -69,6 +71,7 @@ class CheckedEngine {
   std::map<Epoch, OpenQuantities> sessions;  // The test creates each at its fence.
   std::vector<std::int64_t> reported_usages;
   Sequence confirmed_sequence{};
+  std::multiset<Sequence> unfinished_sequences;
 
  private:
   void create_engine() {
@@ -134,7 +137,15 @@ class CheckedEngine {
     } else if (type == MessageType::kUsageReport) {
       reported_usages.push_back(load_value<UsageReport>(message).get_open_amount().units);
     } else if (type == MessageType::kCommandApplied) {
-      confirmed_sequence = load_value<CommandApplied>(message).sequence;
+      const auto confirmation = load_value<CommandApplied>(message);
+      if (confirmation.progress == CommandProgress::kApplied) {
+        confirmed_sequence = confirmation.sequence;
+      } else if (confirmation.progress == CommandProgress::kStarted) {
+        ASSERT_GT(confirmation.sequence, confirmed_sequence);
+        unfinished_sequences.insert(confirmation.sequence);
+      } else {
+        ASSERT_TRUE(unfinished_sequences.extract(confirmation.sequence));
+      }
     }
   }
 
@@ -226,6 +237,9 @@ class PendingWorkTest : public EngineTest, public testing::WithParamInterface<un
                    1 + draw_below(6), price, is_bid ? 0 : kUpperBand);
     order.epoch = epochs_[account_id];
     order.instrument_id = draw_instrument().id;
+    if (draw_below(10) == 0) {
+      order.policy = ExecutionPolicy{{.cross = static_cast<CrossType>(1 + draw_below(3))}};
+    }
     order.self_trade_prevention = static_cast<SelfTradePrevention>(draw_below(3));
     const OrderId earlier_id{last_order_id_ - std::min(last_order_id_, draw_below(60))};
     switch (draw_below(12)) {
@@ -255,9 +269,21 @@ class PendingWorkTest : public EngineTest, public testing::WithParamInterface<un
     }
   }
 
+  void send_break_cancel(AccountId account_id, InstrumentId instrument_id) {
+    whole_.unfinished_sequences.insert(sequence_);
+    paged_.unfinished_sequences.insert(sequence_);
+    const BreakCancel cancel{
+        .instrument_id = instrument_id, .is_buy = draw_below(2) == 0, .sequence = sequence_};
+    apply_message(
+        EngineCommand{.event = make_event(EventType::kMassCancelOrdered, account_id, cancel)},
+        kSequencer);
+  }
+
   void send_account_control(AccountId account_id) {
     const InstrumentId filter_id = draw_below(3) == 0 ? draw_instrument().id : kNoInstrument;
-    switch (draw_below(10)) {
+    switch (draw_below(12)) {
+      case 10:
+        return send_break_cancel(account_id, filter_id);
       case 0:
         apply_event(EventType::kAccountKilled, EpochChange{allocate_epoch(account_id)}, account_id);
         ASSERT_THAT(whole_.list_open_quantities(account_id), IsEmpty());
@@ -273,10 +299,12 @@ class PendingWorkTest : public EngineTest, public testing::WithParamInterface<un
       case 2:
         return apply_event(EventType::kMassCancelOrdered, MassCancelOrder{filter_id}, account_id);
       case 3:
-        return apply_message(MassCancelRequest{.instrument_id = filter_id,
-                                               .account_id = account_id,
-                                               .epoch = epochs_[account_id],
-                                               .side = draw_below(4) == 0 ? Side::kSell : Side{}});
+      case 11:
+        return apply_message(
+            MassCancelRequest{.instrument_id = filter_id,
+                              .account_id = account_id,
+                              .epoch = epochs_[account_id],
+                              .side = kFilterSides[draw_below(kFilterSides.size())]});
       case 4:
         return apply_event(draw_below(2) == 0 ? EventType::kBalanceSet : EventType::kTradeBroken,
                            EpochChange{}, account_id);
@@ -294,17 +322,20 @@ class PendingWorkTest : public EngineTest, public testing::WithParamInterface<un
     Instrument& instrument = draw_instrument();
     switch (draw_below(12)) {
       case 0:
-        instrument.upper_band = Price{draw_below(2) == 0 ? 99 : kUpperBand};
+      case 7:
+        instrument.upper_band = Price{draw_below(2) == 0 ? 98 + draw_below(2) : kUpperBand};
         return apply_event(EventType::kInstrumentChanged, instrument);
       case 1:
         return apply_event(EventType::kTradingAction,
                            TradingAction{.kind = kHalt, .cancels_orders = true});
+      case 8:
+        return apply_event(EventType::kTradingAction, TradingAction{.kind = kResume});
       case 2:
         apply_event(EventType::kMarketChanged, MarketState{day_number_, MarketPhase::kClosing});
         return apply_event(EventType::kMarketChanged,
                            MarketState{++day_number_, MarketPhase::kOpen});
       case 3:
-        return apply_action({.kind = kCall});
+        return apply_action({.kind = kCall, .cross = static_cast<CrossType>(draw_below(4))});
       case 4:
       case 5:
       case 6:
@@ -378,6 +409,11 @@ TEST_P(PendingWorkTest, CommandsHaveTheResultsOfAnEngineWithoutJobs) {
   for (int round = 0; round < 60 && !HasFailure(); ++round) {
     resume_trading();
     send_order_requests(draw_below(60));
+    if (draw_below(2) == 0) {  // Jobs during continuous trading.
+      send_market_control();
+      finish_pending_work();
+      resume_trading();
+    }
     const bool is_timed = draw_below(4) == 0;
     apply_action({.kind = kCall, .duration_ms = is_timed ? 100U : 0U});
     send_order_requests(draw_below(80));
@@ -389,6 +425,7 @@ TEST_P(PendingWorkTest, CommandsHaveTheResultsOfAnEngineWithoutJobs) {
     finish_pending_work();
 
     ASSERT_EQ(paged_.confirmed_sequence, sequence_) << "round " << round;
+    ASSERT_THAT(paged_.unfinished_sequences, IsEmpty()) << "round " << round;
     for (const auto& [account_id, epoch] : epochs_) {
       const OpenQuantities expected_quantities = whole_.list_open_quantities(account_id);
       ASSERT_EQ(paged_.list_open_quantities(account_id), expected_quantities) << "round " << round;
