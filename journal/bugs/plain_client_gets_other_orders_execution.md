@@ -14,8 +14,10 @@ and each engine starts from it. No login reads the journal for it, and neither d
 
 A day that began before rule version 4 has no such record. Its genesis says so, and every login, not only a plain one, then reads the account's executions of the day.
 
+A second model tester found a regression in that: an engine that is added later starts from the open genesis, so it skipped the reset at its first open, and that day began above the old numbers. An engine now starts a day whenever the day's number changes.
+
 Rejected: reading them at every cursor login, or in the command that starts the generation. Both grow with the day, just when every client logs in.
 
-Test: `test_generation_order_ids.py` (a new generation, a restore, a promotion, and before and after the activation), and `CursorLoginGetsTheOrderIdOfTheGenesisWithoutAReplay`.
+Test: `test_generation_order_ids.py` (a new generation, a restore, a promotion, an added engine, and before and after the activation), and `CursorLoginGetsTheOrderIdOfTheGenesisWithoutAReplay`.
 
 Cost: 4 bytes for each account at the sequencer, and one more cache line for each trade report. The number of an order that never executed is still free again, because a backup has no orders.

@@ -1013,6 +1013,8 @@ void Engine::set_instrument(const Instrument& instrument, bool is_moved_here) {
 
 void Engine::set_market(const MarketState& market, Sequence sequence) {
   const bool was_open = market_.is_open();
+  // A state without a sequence only repeats the current day's, after an upgrade.
+  const bool is_new_day = sequence != Sequence{} && market.day_number != market_.get_day_number();
   market_.set_market(market);
   update_trade_day();
   if (market.day_number != feed_.get_next_position().day_number) {
@@ -1025,7 +1027,8 @@ void Engine::set_market(const MarketState& market, Sequence sequence) {
   if (market_.is_open() && (!was_open || rule_version_ >= RuleVersion::kRelease041)) {
     stamps_.on_market_open(sequence);
   }
-  if (market_.is_open() && !was_open) {
+  if (market_.is_open() &&
+      (!was_open || (is_new_day && rule_version_ >= RuleVersion::kRelease041))) {
     start_day();
   } else if (!market_.is_open() && was_open) {
     close_day();

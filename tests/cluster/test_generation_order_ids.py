@@ -8,6 +8,7 @@ from support.recovery import restore_backup, resume_market, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import PRICE, SYMBOLS, open_session, send_login
 from support.standby import LONG_TIMEOUT
+from test_consistent_answers import add_engine
 from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
 
@@ -73,6 +74,19 @@ def test_executed_ids_stay_used(start_exchange, start_with_standby, promote_stan
             cluster.run_command("down")
             start_new_generation(cluster)
     expect_used_ids(cluster)
+
+
+def test_engine_that_is_added_later_frees_the_ids_at_its_first_open(start_exchange):
+    cluster = start_exchange()
+    execute_orders(cluster)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    add_engine(cluster)
+    assert open_session(cluster).next_order_id == 8
+    desk = RiskDesk(cluster)
+    desk.end_day()
+    desk.start_day()
+    assert open_session(cluster).enter_order(1) == 1
 
 
 @pytest.mark.parametrize("is_activated", [False, True])
