@@ -73,6 +73,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 ## Storage
 
 - [The format revision of 0.4.0](format-revision.md)
+- [Reserves in the formats](format-reserves.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Format 1 leaves the roles](migration.md)
 - [A failed read is neither corruption nor the end](read-errors.md)
@@ -151,6 +152,8 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 - [Three hosts: congestion, catch-up and leaders](three-hosts.md)
 - [What bounds throughput across hosts](hosts-at-scale.md)
 - [Scaling on separate machines](scaling.md)
+- [Figures of earlier code](earlier-figures.md)
+- [The manual against the program](manual-check.md)
 - [Version 0.1.0 on separate machines](multi-host-results.md)
 - [Changing a running cluster, and accepting data loss](operator-commands.md)
 - [Defaults, imports and backups](operator-defaults.md)
