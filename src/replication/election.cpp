@@ -417,8 +417,15 @@ bool Election::is_confirmed_by_witness() const {
 /// has lost.
 void Election::advance_recovery() {
   if (is_confirmed_by_witness()) {
+    const std::uint8_t witness_index = state_.get_witness()->replica_index;
     spdlog::info("{}: replica {} has witnessed the clean stop; now a voter", group_.name,
-                 state_.get_witness()->replica_index);
+                 witness_index);
+    // The peer that was down at the stop stays so until it answers, or until a leader's heartbeat
+    // denies it. Otherwise a second stop before that heartbeat would name no witness.
+    if (const std::uint8_t third_index = get_third_index(group_.replica_index, witness_index);
+        !peers_[third_index].status) {
+      group_.down_peer_index = third_index;
+    }
     group_.metrics.witnessed_restarts.add();
     is_peer_missing_ = false;
     state_.become_voter();

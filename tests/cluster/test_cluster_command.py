@@ -4,6 +4,7 @@ import json
 import re
 import resource
 import secrets
+import signal
 
 import pytest
 
@@ -27,6 +28,17 @@ def test_down_leaves_nothing_and_the_cluster_restarts(start_cluster, transport, 
     cluster.start_nodes()
     wait_until(lambda: sum(node["state"] == "leader"
                            for node in cluster.fetch_running_nodes()) == 3, "three leaders")
+
+
+def test_down_does_not_start_a_replica_that_has_stopped_cleanly(start_cluster):
+    cluster = start_cluster()
+    replica = cluster.nodes["engine-0-1"]
+    kill_nodes([replica], signal.SIGTERM)
+    messages = replica.read_log_messages()
+    cluster.run_command("down")
+    assert replica.read_log_messages() == messages
+    assert not cluster.list_shared_memory_files()
+    cluster.start_nodes()
 
 
 def test_host_option_selects_the_nodes_of_one_host(init_cluster):

@@ -323,9 +323,11 @@ Result<> LocalCluster::restart_crashed_replicas() const {
   for (const NodeId node_id : local_nodes_) {
     const NodeConfig& node = *deployment_.find_node(node_id);
     // A start without the files that the marker continues, as on an unmounted disk, gains nothing.
+    // One after a clean stop would use up the witness of that stop.
     const MarkerStatus status = read_marker_status(node);
     if (is_replicated(node_id.role) && fs::exists(node.marker_path) &&
-        (status == MarkerStatus::kUnstored || status == MarkerStatus::kUnneeded)) {
+        (status == MarkerStatus::kUnstored || status == MarkerStatus::kUnneeded ||
+         (status == MarkerStatus::kStored && find_pid(node_id)))) {
       KESTREL_RETURN_IF_ERROR(start_node(node_id));
       std::ignore = signal_node(node_id, SIGCONT);  // wait_for_nodes reports an exit.
       replicas.push_back(node_id);

@@ -86,7 +86,7 @@ MarkerStatus read_marker_status(const NodeConfig& node) {
     return MarkerStatus::kForeign;
   }
   return stored->integrity == Integrity::kClosed && stored->log_id == marked->log_id
-             ? MarkerStatus::kUnneeded
+             ? MarkerStatus::kStored
              : MarkerStatus::kUnstored;
 }
 

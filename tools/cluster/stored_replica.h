@@ -15,9 +15,10 @@ namespace kestrel {
 /// Returns the replica that `directory` belongs to, if it has a readable replica.state.
 [[nodiscard]] std::optional<NodeId> find_stored_node_id(const std::filesystem::path& directory);
 
-/// Unless it is kUnneeded, a marker may have the only copy of entries that were acknowledged.
+/// Unless it is kUnneeded or kStored, a marker may have the only copy of acknowledged entries.
 enum class MarkerStatus : std::uint8_t {
-  kUnneeded,          // It is missing, is no voter's, or a clean stop has superseded it.
+  kUnneeded,          // It is missing, or is no voter's.
+  kStored,            // A clean stop has superseded it.
   kUnstored,          // It continues the data directory, so a start and a clean stop store it.
   kDirectoryMissing,  // The data directory has no replica.state.
   kForeign,           // It continues another data directory, so no start with this one stores it.

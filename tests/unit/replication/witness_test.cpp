@@ -58,6 +58,29 @@ TEST_P(WitnessTest, SurvivorsRebootInTurn) {
   EXPECT_TRUE(run_until_healthy());
 }
 
+TEST_P(WitnessTest, StopRightAfterAWitnessedStartNamesTheWitnessAgain) {
+  stop_replica(survivor_);
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    start_replica(survivor_);
+    const std::uint64_t restart_count = get_total("witnessed_restarts");
+    ASSERT_TRUE(run_until([&] { return get_total("witnessed_restarts") > restart_count; }, 1s));
+    stop_replica(survivor_);
+  }
+  start_replica(survivor_);
+  EXPECT_TRUE(run_until_commit(1s));
+}
+
+TEST_P(WitnessTest, ThirdReplicaThatReturnedDuringTheStopEndsTheNeedForAWitness) {
+  stop_replica(survivor_);
+  start_missing_replicas();
+  ASSERT_TRUE(run_until_healthy());
+  run_for(300ms);
+  stop_survivor();
+  kill_replica(witness_);
+  start_replica(survivor_);
+  EXPECT_TRUE(run_until_commit(2s));
+}
+
 TEST_P(WitnessTest, ViewChangeKeepsTheWitness) {
   const std::uint64_t election_count = get_total("elections_won");
   hosts[0].input_loss_probability = 1;
