@@ -1,9 +1,12 @@
 """Tests what both client libraries do when another client has had their account."""
 
+import contextlib
+
 import pytest
 
 from kestrel_client import Executed, Modified, StopReason
 from kestrel_client.messages import ModifyOrder
+from support.fix import log_on, make_order
 from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.scripted_client import CppClient, PythonClient
@@ -252,3 +255,36 @@ def test_client_that_took_its_account_after_the_backup_keeps_it(cluster, create_
     client.expect_events("system_event", READY)
     restore_backup(cluster, tmp_path / "backup")
     assert skip_system_events(client).startswith("ready")
+
+
+def test_reconnect_in_a_new_generation_leaves_an_account_bound_later(cluster, create_client):
+    desk = RiskDesk(cluster)
+    password = desk.fetch_json("login create", "desk", 1)["password"]
+    owner = create_client(get_credentials(cluster, 2))
+    owner.expect_events("system_event", READY)
+    client = create_client(("desk", password))
+    client.expect_events("system_event", READY)
+    desk.run_command("login bind", "desk", 2)
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    assert skip_system_events(client).startswith("ready")
+    assert skip_system_events(owner).startswith("ready")
+
+
+def test_fix_failover_in_a_new_generation_leaves_an_account_bound_later(fix_adapter):
+    def is_order_accepted():
+        client_order_id = str(connection.next_number)
+        connection.send_message(make_order(client_order_id))
+        return connection.skip_to_message(ClOrdID=client_order_id)["ExecType"] == "0"
+
+    cluster = fix_adapter.cluster
+    owner = PythonClient(cluster.gateway_addresses, *get_credentials(cluster, 2), 1)
+    with contextlib.closing(owner):
+        owner.expect_events("system_event", READY)
+        connection = log_on(fix_adapter)
+        connection.wait_until_recovered()
+        RiskDesk(cluster).run_command("login bind", "U00001", 2)
+        cluster.run_command("down")
+        start_new_generation(cluster)
+        wait_until(is_order_accepted, "the adapter's failover")
+        assert skip_system_events(owner).startswith("ready")

@@ -253,6 +253,8 @@ class ClientSession {
   /// The accounts, used or not, that another client has taken since the last takeover. A reconnect
   /// excludes them, because the sequencer of a new generation does not know that client's login.
   std::set<std::size_t> moved_indexes_;
+  std::set<std::size_t> login_grant_indexes_;    // Of the pending login's grants, used or not.
+  std::set<std::size_t> session_grant_indexes_;  // Of the accounts that the newest session took.
 };
 
 }  // namespace kestrel

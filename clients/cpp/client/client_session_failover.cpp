@@ -121,6 +121,7 @@ void ClientSession::open_connection(MonotonicTime now) {
   is_login_disabled_ = false;
   backoff_.set_heartbeat_interval({});
   login_grants_.assign(accounts_.size(), std::nullopt);
+  login_grant_indexes_.clear();
   reader_.reset();
   soup::LoginRequest request{config_.username, config_.password, position_.session_name,
                              position_.sequence_number};
@@ -138,7 +139,8 @@ void ClientSession::open_connection(MonotonicTime now) {
         fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
   }
   if (!can_resume_session() && !is_takeover_pending_ && login_sequence_) {
-    writer_.append_debug(soup::encode_login_sequence(*login_sequence_));
+    writer_.append_debug(fmt::format("{},{}", soup::encode_login_sequence(*login_sequence_),
+                                     fmt::join(session_grant_indexes_, ",")));
   }
   transport_.connect(gateway_index_);
 }

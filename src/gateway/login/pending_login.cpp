@@ -56,6 +56,10 @@ void PendingLogin::add_early_packet(const soup::Packet& packet) {
       excluded_indexes = parse_account_indexes(text.substr(soup::kExcludeAccountsPrefix.size()));
     } else if (!previous_login_sequence) {
       previous_login_sequence = soup::decode_login_sequence(text);
+      if (const std::size_t offset = text.find(',');
+          previous_login_sequence && offset != std::string_view::npos) {
+        previous_grant_indexes = parse_account_indexes(text.substr(offset + 1));
+      }
     }
   }
 }
@@ -67,7 +71,8 @@ LoginTerms PendingLogin::make_terms() const {
           .numbering = numbering.value_or(soup::NumberedLogin{})};
 }
 
-// A client whose login follows the owner's took the account in history that the genesis lacks.
+// A client whose login follows the owner's took the account in history that the genesis lacks,
+// but only if that login had a grant for it: the account may have been bound later.
 AccountIndexSet PendingLogin::select_excluded_accounts(std::span<const AccountId> account_ids,
                                                        const Genesis& genesis) const {
   AccountIndexSet indexes = excluded_indexes.value_or(AccountIndexSet{});
@@ -77,8 +82,10 @@ AccountIndexSet PendingLogin::select_excluded_accounts(std::span<const AccountId
   for (std::size_t index = 0; index < account_ids.size(); ++index) {
     const auto owner =
         std::ranges::lower_bound(genesis.owners, account_ids[index], {}, &GenesisOwner::account_id);
+    const bool had_grant = !previous_grant_indexes || (*previous_grant_indexes)[index];
     if (owner != genesis.owners.end() && owner->account_id == account_ids[index] &&
-        owner->run != numbering->run && owner->sequence > *previous_login_sequence) {
+        owner->run != numbering->run &&
+        (!had_grant || owner->sequence > *previous_login_sequence)) {
       indexes.set(index);
     }
   }

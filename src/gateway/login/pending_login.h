@@ -30,7 +30,7 @@ struct PendingLogin {
   }
   [[nodiscard]] LoginTerms make_terms() const;
   /// Returns the accounts that this login must leave with their owners: those that its client has
-  /// named, and those that it lost before this generation, whether it knows that or not.
+  /// named, and those that were another client's before this generation, whether it knows or not.
   [[nodiscard]] AccountIndexSet select_excluded_accounts(std::span<const AccountId> account_ids,
                                                          const Genesis& genesis) const;
 
@@ -52,6 +52,7 @@ struct PendingLogin {
   std::optional<std::uint64_t> client_token;
   std::optional<AccountIndexSet> excluded_indexes;
   std::optional<Sequence> previous_login_sequence;
+  std::optional<AccountIndexSet> previous_grant_indexes;  // Of that login. If unset, all indexes.
 };
 
 using LoginIterator = std::list<PendingLogin>::iterator;

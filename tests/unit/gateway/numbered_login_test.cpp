@@ -63,6 +63,23 @@ TEST_F(NumberedLoginTest, ReconnectLeavesAnAccountThatItLostBeforeTheGeneration)
   EXPECT_TRUE(is_granted({kRun, 4, true}, 5));
 }
 
+TEST_F(NumberedLoginTest, LoginSequenceCoversOnlyTheListedIndexes) {
+  genesis.owners = {{.account_id = kAccountId, .sequence = Sequence{5}, .run = kOtherRun}};
+  const auto is_granted = [&](const soup::NumberedLogin& numbering, std::string_view text) {
+    TestClient client{get_cluster(), 0};
+    ByteBuffer packets;
+    soup::append_login_request(packets, make_numbered_login("TRADER", numbering));
+    soup::append_debug(packets, text);
+    client.send_bytes(packets);
+    return client.receive_packets().at(0).starts_with("+grant=");
+  };
+  EXPECT_FALSE(is_granted({kRun, 2, true}, "login_sequence=6,1,2"));
+  EXPECT_FALSE(is_granted({kRun, 3, true}, "login_sequence=4,0"));
+  EXPECT_TRUE(is_granted({kOtherRun, 2, true}, "login_sequence=6,1"));
+  EXPECT_TRUE(is_granted({kRun, 4}, "login_sequence=6,1"));
+  EXPECT_TRUE(is_granted({kRun, 5, true}, "login_sequence=6,1,0"));
+}
+
 TEST_P(NumberedLoginTest, LowerNumberNeverTakesTheAccount) {
   TestClient owner = start_numbered_session({kRun, 3}, GetParam());
   expect_refused({kRun, 2}, owner);

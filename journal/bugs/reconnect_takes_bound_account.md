@@ -1,0 +1,15 @@
+# reconnect_takes_bound_account: in a new generation, a failover took an account that was bound to its login later
+
+Status: fixed
+
+Found by: a model tester, after the fix of [reconnect-after-generation](reconnect-after-generation.md).
+
+Symptom: A client logged in, and the desk then bound an account to its login that another client had traded since earlier. After `new-generation`, the first client reconnected first and took that account. The other client stopped.
+
+Cause: A gateway took a login that followed the owner's for a takeover that the genesis lacks. That holds only for the accounts that the login had at the time.
+
+Fix: `+login_sequence` also lists the indexes of that login's grants. A reconnect leaves any other account with its owner, unless that is its own run. Both libraries send the list, and so the FIX adapter does.
+
+Test: `test_reconnect_in_a_new_generation_leaves_an_account_bound_later` and `test_fix_failover_in_a_new_generation_leaves_an_account_bound_later`.
+
+Cost: Up to 4 bytes of a reconnect for each account.
