@@ -10,6 +10,6 @@ Cause: Each page with a new stream sequence copied the ledgers of every shard, t
 
 Fix: `FirmDirectory` follows the stream between two pages. If a copy fails, it reads the stream over any distance, from the genesis if necessary, because every shard's services have all of it.
 
-Test: `test_drop_copy_continues_while_another_shards_account_services_are_down`.
+Test: `test_drop_copy_continues_while_another_shards_account_services_are_down`. `test_drop_copy_needs_no_other_shard_after_the_journal_is_trimmed` is expected to fail.
 
 Cost: During such an outage, the admin node reads the whole stream, and a copy that fails delays a page by 3 s every 30 s.

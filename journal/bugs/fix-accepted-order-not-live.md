@@ -1,6 +1,6 @@
 # fix-accepted-order-not-live: FIX guessed the outcome of an order that closed while it was disconnected
 
-Status: fixed
+Status: partly fixed. No report is false, but an order that expires while its session is disconnected is never reported as Expired, which is a weaker promise
 
 Found by: a model tester.
 
@@ -16,6 +16,6 @@ was never sent. An order is Canceled only if its day is open or its cancel was c
 The exact outcome is in the order record, but the trading adapter has no operator's token and needs no admin node. An engine cannot know which answers were lost, so it would have to keep every closed order of the day.
 
 Test: `test_accepted_order_whose_answer_is_lost_is_not_reported_as_rejected`, `test_order_that_the_desk_canceled_is_not_reported_as_expired` and
-`test_applied_replace_whose_answer_is_lost_is_not_refused`.
+`test_applied_replace_whose_answer_is_lost_is_not_refused`. `test_order_that_expires_while_its_session_is_disconnected_is_expired` is expected to fail.
 
 Cost: An order that expires while its session is disconnected is Done for Day instead of Expired. So is one that reached no engine, if a later one did or its day has passed.

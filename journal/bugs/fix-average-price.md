@@ -10,6 +10,7 @@ Cause: The adapter summed the day's unknown executions by UserRefNum alone.
 
 Fix: It sums only those of the current generation.
 
-Test: `test_restated_order_gets_no_average_price_from_an_earlier_generation`; it fails without the fix.
+Test: `OrderTrackerTest.ImportedOrderGetsNoAveragePriceFromItsUserRefNumInAnEarlierGeneration`; it fails without the fix. In
+`test_restated_order_gets_no_average_price_from_an_earlier_generation`, the new generation no longer reuses the UserRefNum.
 
 Cost: None.

@@ -15,7 +15,7 @@ cancel depends on the process alone. The next process logs in as a reconnect of 
 The state directory must not have the password or anything that replaces it, since its copies travel. A ticket that only cancels would need a new kind of login at the gateways.
 
 Test: `test_stop_waits_for_a_pending_cancel`, `test_pending_cancel_survives_a_crash_without_a_logon` and
-`test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login`.
+`test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login`. The second is an expected failure where `keyctl` is forbidden.
 
 Cost: During an outage, a stop takes up to 30 s, and other processes of the adapter's user can read those passwords, until 5 minutes after a crash. A cancel that was just written to a ready gateway
 of a connected client is not covered.

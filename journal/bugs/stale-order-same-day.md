@@ -13,6 +13,6 @@ A first version used only that bound, and `test_order_that_waits_in_the_socket_d
 offset of the login's previous day applies too, and without one the request stays stale.
 
 Test: `test_order_of_today_that_precedes_the_logon_answer_is_accepted`, `test_resent_order_from_shortly_after_the_open_is_accepted` with QuickFIX, and
-`DayConfirmerTest.LaterTestAnswerDatesAnUnconfirmedRequestDespiteAnOffsetOrAStep`.
+`DayConfirmerTest.LaterTestAnswerDatesAnUnconfirmedRequestDespiteAnOffsetOrAStep`. `DayConfirmerTest.KnownBugOrderOfTodayBehindItsLogonIsNotStale` shows the first day.
 
 Cost: Requests behind it, also cancels, wait for one round trip, or for 2 s if the client does not answer. Two opposite steps of the client's clock, each longer than the close, could now admit a delayed order.

@@ -15,6 +15,7 @@ from support.recovery import trade_and_wait
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_until
+from test_journal_retention import SMALL_FILES, generate_reports, roll_day, trim_first_file
 from test_operators import format_path, list_routes, select_parameters
 from test_request_outcomes import fetch_balance, post_action
 
@@ -225,15 +226,20 @@ def test_firm_cannot_resume_another_clusters_export(start_exchange, tmp_path, op
     assert path.read_text() == text
 
 
-@pytest.mark.parametrize("is_logon_later", [False, True])
-def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange,
-                                                                            is_logon_later):
-    cluster = start_exchange(options=["--account-services=4"])
+def start_sharded_exchange(start_exchange, *settings):
+    """Return the cluster, and the services of the shard without the firm's account 2."""
+    cluster = start_exchange(*settings, options=["--account-services=4"])
     desk = RiskDesk(cluster)
     desk.run_command("firm create OWN")
     desk.run_command("account set-firm 2 OWN")
     cluster.passwords["copy"] = desk.create_operator("copy", "viewer", "OWN").token
-    other_shard = [cluster.nodes[f"account-service-{index}"] for index in (1, 3)]
+    return cluster, [cluster.nodes[f"account-service-{index}"] for index in (1, 3)]
+
+
+@pytest.mark.parametrize("is_logon_later", [False, True])
+def test_drop_copy_continues_while_another_shards_account_services_are_down(start_exchange,
+                                                                            is_logon_later):
+    cluster, other_shard = start_sharded_exchange(start_exchange)
     with contextlib.closing(DropCopy(cluster)) as server:
         if is_logon_later:
             kill_nodes(other_shard)
@@ -244,3 +250,26 @@ def test_drop_copy_continues_while_another_shards_account_services_are_down(star
             kill_nodes(other_shard)
         open_session(cluster, 4).execute_order(1, side="S")
         copy.skip_to_message(ExecType="F")
+
+
+@pytest.mark.xfail(reason="firm_drop_copy_stops_with_other_shard: a trimmed journal",
+                   strict=True, raises=pytest.fail.Exception)
+def test_drop_copy_needs_no_other_shard_after_the_journal_is_trimmed(start_exchange):
+    cluster, other_shard = start_sharded_exchange(
+        start_exchange, *SMALL_FILES, "stream.journal_retention_bytes=1",
+        "stream.retention_event_count=1000")  # Otherwise the trimmed events remain in memory.
+    generate_reports(cluster, 10_000)
+    roll_day(RiskDesk(cluster))
+    trim_first_file(cluster)
+    kill_nodes(other_shard)
+    open_session(cluster, 2).enter_order(1, client_order_id="order")
+    with contextlib.closing(DropCopy(cluster)) as server:
+        copy = log_on(server, login="copy")
+        copy.socket.settimeout(15)
+        try:
+            copy.skip_to_message(ClOrdID="order")
+        except TimeoutError:
+            copy.socket.settimeout(TIMEOUT_SECONDS)
+            cluster.start_nodes()
+            copy.skip_to_message(ClOrdID="order")
+            pytest.fail("the report waits for the other shard's account services")

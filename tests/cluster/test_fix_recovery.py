@@ -397,7 +397,7 @@ def test_size_reduction_of_a_slow_reader_counts_an_execution_that_overtakes_it(f
 @pytest.mark.parametrize("crash_count", [1, 2])
 def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter, crash_count):
     if "kernel's keyring" in fix_adapter.log_path.read_text():
-        pytest.skip("this host does not permit keyctl")
+        pytest.xfail("fix-stop-drops-cancels: without keyctl, the cancel waits for a logon")
     connection = log_out_with_pending_cancel(fix_adapter)
     for _ in range(crash_count):
         fix_adapter.stop_process()

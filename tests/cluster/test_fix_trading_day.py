@@ -116,6 +116,19 @@ def wait_for_accepted_order(connection, allowed_reasons=("market_closed", "stale
     wait_until(try_order)
 
 
+@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
+                   strict=True, raises=pytest.fail.Exception)
+def test_order_that_expires_while_its_session_is_disconnected_is_expired(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    report = log_on(fix_adapter, connection.next_number).expect_message(ClOrdID="a", LeavesQty=0)
+    if report["ExecType"] == "3":
+        pytest.fail("the order is Done for Day instead of Expired")
+    check_fields(report, dict(ExecType="C", OrdStatus="C"))
+
+
 def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
@@ -352,7 +365,10 @@ def test_resent_order_from_shortly_after_the_open_is_accepted(fix_adapter, clust
         wait_until(try_order)
         fix_adapter.stop_process()
     wait_until(lambda: initiator.event_counts["logout"] > 0)
-    sleep_until(time.monotonic() + DATING_MARGIN_SECONDS)
+    if is_day_confirmed:  # Within the margin, only the stored confirmation admits the order.
+        wait_for_next_second()
+    else:
+        sleep_until(time.monotonic() + DATING_MARGIN_SECONDS)
     initiator.send_order("resent")
     fix_adapter.start_process()
     while (report := initiator.receive_message())["ClOrdID"] != "resent":

@@ -1,5 +1,6 @@
 #include "fix/day_confirmer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -121,6 +122,13 @@ TEST_F(DayConfirmerTest, UnconfirmedRequestMustFollowTheOpenByTheClockSkew) {
   EXPECT_EQ(find_day(5, {{Tag::kPossDupFlag, "Y"}, {Tag::kOrigSendingTime, later_time}}), 2);
 }
 
+TEST_F(DayConfirmerTest, KnownBugOrderOfTodayBehindItsLogonIsNotStale) {
+  log_on(2);
+  finish_recovery();
+  const bool is_stale = find_day(2) == kStale;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
 TEST_F(DayConfirmerTest, LaterTestAnswerDatesAnUnconfirmedRequestDespiteAnOffsetOrAStep) {
   log_on(2);
   finish_recovery();
@@ -165,6 +173,40 @@ TEST_F(DayConfirmerTest, ResendOfYesterdayIsStaleAfterAStepOfTheClientsClock) {
   confirmer_->on_message(resend);
   EXPECT_EQ(find_day(2, resend), kStale);
   EXPECT_EQ(find_day(3, {{Tag::kSendingTime, stepped_time}}), 3);
+}
+
+TEST_F(DayConfirmerTest, DuplicateOfYesterdayIsStaleAfterAClockStepWithinTheSession) {
+  log_on(1);
+  finish_recovery();
+  const std::string first_time = format_timestamp(now_);
+  advance_time(1s);
+  close_market();
+  advance_time(1s);
+  open_market();
+  confirmer_->on_test_request_sent();
+  confirmer_->on_test_request_answered(2);
+  advance_time(1s);
+  const std::string stepped_time = format_timestamp(now_ - 60s);
+  const Message resend{{Tag::kPossDupFlag, "Y"},
+                       {Tag::kSendingTime, stepped_time},
+                       {Tag::kOrigSendingTime, first_time}};
+  confirmer_->on_message(resend);
+  EXPECT_EQ(find_day(3, resend), kStale);
+  EXPECT_EQ(find_day(4, {{Tag::kSendingTime, stepped_time}}), 3);
+}
+
+// No earlier day has shown the offset of the client's clock.
+TEST_F(DayConfirmerTest, KnownBugResendOfYesterdayIsStaleAfterAClockStepOnTheLoginsFirstDay) {
+  log_on(1);
+  finish_recovery();
+  const WallTime first_time = now_ - 60s;  // Before the close.
+  const WallTime stepped_time = now_ - 60s;
+  const Message resend{{Tag::kPossDupFlag, "Y"},
+                       {Tag::kSendingTime, format_timestamp(stepped_time)},
+                       {Tag::kOrigSendingTime, format_timestamp(first_time)}};
+  confirmer_->on_message(resend);
+  const bool is_stale = find_day(2, resend) == kStale;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
 }
 
 TEST_F(DayConfirmerTest, FirstDayNeedsNoConfirmation) {

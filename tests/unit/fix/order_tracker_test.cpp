@@ -88,6 +88,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
                                   get_text(kLeavesQty)));
     texts_.push_back(get_text(kText));
     times_.push_back(get_text(kTransactTime));
+    average_prices_.push_back(get_text(kAvgPx));
   }
 
   void send_cancel(const Order& order, Quantity open_quantity) override {
@@ -108,6 +109,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
   std::vector<std::string> output_;
   std::vector<std::string> texts_;
   std::vector<std::string> times_;
+  std::vector<std::string> average_prices_;
   OrderTracker tracker_{store_, now_, *this};
   Order order_ = store_.create_order(make_entry(1, 10), make_terms(make_entry(1, 10), "a"));
 };
@@ -557,6 +559,24 @@ TEST_F(OrderTrackerTest, ExecutionThatContradictsTheOrderIsUnknown) {
   std::vector<std::string> expected_output(executions.size(), "B   /");
   expected_output.emplace_back("88 a 8 0/0");
   EXPECT_EQ(collect_output(), expected_output);
+}
+
+TEST_F(OrderTrackerTest, ImportedOrderGetsNoAveragePriceFromItsUserRefNumInAnEarlierGeneration) {
+  account_epoch_ = Epoch{get_generation_base(1) + 1};
+  tracker_.start_recovery({});
+  ouch::Executed execution{.order_id = OrderId{2},
+                           .quantity = 4,
+                           .price = kPrice / 2,
+                           .is_restated = true,
+                           .is_of_current_day = true};
+  tracker_.on_executed(execution);
+  execution.price = kPrice;
+  execution.match_number = MatchNumber{get_generation_base(1) + 1};
+  tracker_.on_executed(execution);
+  restate_order(2, 6, 4);
+  finish_recovery();
+  ASSERT_THAT(collect_output(), testing::Contains("8D OUCH-2 1 4/6"));
+  EXPECT_EQ(average_prices_.back(), "100.00000000");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -63,6 +65,15 @@ TEST_F(DayAgeTest, AgeIncludesAnOutageOfAllSequencerReplicas) {
   restart_gateway(60s);
   TestClient client = start_session();
   expect_true_age(client);
+}
+
+TEST_F(DayAgeTest, KnownBugClockStepHasNoEffectAfterAnOutageOfAllSequencerReplicas) {
+  get_cluster().step_wall_clock(60s);
+  get_cluster().restart_sequencers(2s);
+  get_cluster().run_for(2s);
+  restart_gateway(0s);
+  TestClient client = start_session();
+  EXPECT_NONFATAL_FAILURE(expect_true_age(client), "(age / 1us) <= (max_age / 1us)");
 }
 
 }  // namespace
