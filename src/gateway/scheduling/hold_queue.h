@@ -126,10 +126,10 @@ class HoldQueue {
     }
   }
   void clear_blocked_reductions() { blocked_reductions_.clear(); }
-  /// Makes find_blocking_time return `time` for those that are blocked now.
-  void set_blocking_time(MonotonicTime time) {
+  /// Makes find_blocking_time return kOverdueTime for those that are blocked now.
+  void mark_blocked_reductions_overdue() {
     for (BlockedReduction& reduction : blocked_reductions_) {
-      reduction.time = time;
+      reduction.time = kOverdueTime;
     }
   }
   /// Returns since when such a reduction has waited. The queue is not empty.

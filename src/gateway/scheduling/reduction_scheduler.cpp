@@ -93,10 +93,8 @@ void ReductionScheduler::retry_reductions(OrderId order_id) {
   }
 }
 
-bool ReductionScheduler::expire_blocking_requests(RejectReason reason, bool is_outage) {
+void ReductionScheduler::expire_blocking_requests(RejectReason reason) {
   WaitingReductions reductions;
-  CanceledOrders canceled_orders;
-  bool has_expired_request = false;
   holds_.visit_requests_backwards([&](HeldRequest& held) {
     const ClientRequest& request = held.request;
     if (held.is_done) {
@@ -111,15 +109,11 @@ bool ReductionScheduler::expire_blocking_requests(RejectReason reason, bool is_o
       if (const auto filter = resolve_filter(request); filter && orders_.may_have_orders(*filter)) {
         reductions.add_mass_cancel(request);
       }
-    } else if (held.may_send_order() && reductions.is_blocked_by(held) &&
-               (is_outage || canceled_orders.contains(held))) {
+    } else if (held.may_send_order() && reductions.is_blocked_by(held)) {
       held.expiry_reason = reason;
-      has_expired_request = true;
       context_.metrics.expiry_count.add();
     }
-    canceled_orders.add_request(held);
   });
-  return has_expired_request;
 }
 
 bool ReductionScheduler::has_conflict(const Order& order) const {

@@ -53,9 +53,8 @@ class ReductionScheduler {
   /// Follows the decision of a held request that names `order_id`.
   void retry_reductions(OrderId order_id);
   /// Sets the `expiry_reason` of each Enter and Replace that a live order's reduction waits for.
-  /// Unless `is_outage`, it spares those that no held request cancels. If it returns true,
   /// ConflictIndex is invalid until it is rebuilt.
-  bool expire_blocking_requests(RejectReason reason, bool is_outage);
+  void expire_blocking_requests(RejectReason reason);
 
   /// `request` has its turn. Returns false if it has to wait for the fence replies.
   [[nodiscard]] bool decide_mass_cancel(const ClientRequest& request);

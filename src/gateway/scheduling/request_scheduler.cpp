@@ -83,9 +83,6 @@ void RequestScheduler::retry_requests(const Decide& decide) {
         expire_blocking_requests();
         continue;
       }
-      if (try_expire_canceled_requests()) {
-        continue;
-      }
       const auto reject_reason = check_expiry(hold_reason);
       if (!reject_reason) {
         return;
@@ -179,27 +176,10 @@ std::optional<MonotonicTime> RequestScheduler::find_expired_blocking_time(HoldRe
 // A reduction that is still blocked waits for a Mass Cancel's turn, and so for every request
 // before that.
 void RequestScheduler::expire_blocking_requests() {
-  reductions_.expire_blocking_requests(select_expiry_reason(), /*is_outage=*/true);
+  reductions_.expire_blocking_requests(select_expiry_reason());
   holds_.clear_blocked_reductions();
   reindex_held_requests();
-  holds_.set_blocking_time(HoldQueue::kOverdueTime);
-}
-
-bool RequestScheduler::try_expire_canceled_requests() {
-  const MonotonicTime now = context_.now.monotonic;
-  const auto blocking_time = holds_.find_blocking_time();
-  if (!blocking_time ||
-      now < std::max(*blocking_time, cancel_scan_time_) + kBlockedReductionTimeout) {
-    return false;
-  }
-  cancel_scan_time_ = now;
-  if (!reductions_.expire_blocking_requests(select_expiry_reason(), /*is_outage=*/false)) {
-    return false;
-  }
-  holds_.clear_blocked_reductions();
-  reindex_held_requests();
-  holds_.set_blocking_time(*blocking_time);
-  return true;
+  holds_.mark_blocked_reductions_overdue();
 }
 
 bool RequestScheduler::is_full() const {

@@ -62,9 +62,6 @@ class RequestScheduler {
   [[nodiscard]] std::optional<MonotonicTime> find_expired_blocking_time(HoldReason reason);
   /// Lets the blocked reductions proceed. The other held requests continue to wait.
   void expire_blocking_requests();
-  /// Likewise without an outage, but rejects only orders that the client has canceled as well.
-  /// Returns whether there was one.
-  [[nodiscard]] bool try_expire_canceled_requests();
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] RejectReason select_expiry_reason() const;
   /// Returns the reason with which to reject the oldest held request now, if any.
@@ -78,7 +75,6 @@ class RequestScheduler {
   ConflictIndex conflicts_{holds_};
   ReductionScheduler reductions_{ownership_, ids_, orders_, holds_, conflicts_};
   MonotonicTime hold_progress_time_;  // See PendingCounts.
-  MonotonicTime cancel_scan_time_;    // Of try_expire_canceled_requests.
 };
 
 }  // namespace kestrel::gateway

@@ -46,39 +46,4 @@ class WaitingReductions {
   std::set<Symbol> mass_cancel_symbols_;  // Symbol{} stands for every instrument.
 };
 
-/// Tells which held Enters and Replaces the later held requests cancel in full. It takes the
-/// requests from the newest to the oldest.
-class CanceledOrders {
- public:
-  void add_request(const HeldRequest& held) {
-    const ClientRequest& request = held.request;
-    if (request.type == RequestType::kCancel && request.quantity == 0 &&
-        request.invalid_reason == RejectReason{}) {
-      order_ids_.insert(request.order_id);
-    } else if (request.type == RequestType::kMassCancel && held.has_started) {
-      const Symbol symbol = request.has_symbol ? request.symbol : Symbol{};
-      // A filter for one of the sell sides does not select the others.
-      if (request.side == Side{}) {
-        sides_.insert({symbol, false});
-      }
-      if (request.side == Side{} || is_buy(request.side)) {
-        sides_.insert({symbol, true});
-      }
-    } else if (request.type == RequestType::kReplace && held.may_send_order() && !contains(held)) {
-      order_ids_.erase(request.original_order_id);  // Its chain may continue.
-    }
-  }
-
-  [[nodiscard]] bool contains(const HeldRequest& held) const {
-    const BookSide side = held.book_side.side;
-    return order_ids_.contains(held.request.order_id) ||
-           (held.book_side.state == HeldBookSide::State::kKnown &&
-            (sides_.contains(side) || sides_.contains({Symbol{}, side.is_buy})));
-  }
-
- private:
-  std::set<OrderId> order_ids_;
-  std::set<BookSide> sides_;  // Of the Mass Cancels. Symbol{} stands for every instrument.
-};
-
 }  // namespace kestrel::gateway

@@ -6,8 +6,9 @@
 namespace kestrel::gateway {
 namespace {
 
-constexpr unsigned kSeedCount = 120;
+constexpr unsigned kSeedCount = 180;
 constexpr unsigned kFirstPositionLimitSeed = 60;
+constexpr unsigned kFirstSlowEngineSeed = 120;
 constexpr int kBurstCount = 8;
 constexpr int kBurstLength = 25;
 
@@ -135,8 +136,10 @@ class Trial {
     return collect_outcomes();
   }
 
-  /// Sends without waiting, and delays one engine at a time.
-  Outcomes run_pipelined(const std::vector<ouch::Request>& requests, RequestGenerator& generator) {
+  /// Sends without waiting, and delays one engine at a time. The last delay continues for
+  /// `final_delay` after the burst.
+  Outcomes run_pipelined(const std::vector<ouch::Request>& requests, RequestGenerator& generator,
+                         Duration final_delay) {
     for (const ouch::Request& request : requests) {
       if (generator.draw_below(10) == 0) {
         cluster_.set_delay_filter(select_engine_requests(kGateway0, generator.draw_below(3)));
@@ -144,7 +147,7 @@ class Trial {
       send_request(request);
       cluster_.run_for(generator.draw_below(4) == 0 ? 200us : 0us);
     }
-    cluster_.run_for(2ms);
+    cluster_.run_for(final_delay);
     cluster_.set_delay_filter({});
     return collect_outcomes();
   }
@@ -187,6 +190,8 @@ TEST_P(SerialEquivalenceTest, PipelinedRequestsHaveTheirOneAtATimeOutcomes) {
                    PositionLimit{.account_id = kAccountId, .max_long = 14, .max_short = 18});
     genesis.reference_events.push_back({.type = to_underlying(event.type), .body = event.body});
   }
+  // A slow engine outlasts the timeout of a blocked reduction, but not the stall timeout.
+  const Duration final_delay = GetParam() >= kFirstSlowEngineSeed ? 70ms : 2ms;
   Trial serial{config, genesis};
   Trial pipelined{config, genesis};
   std::size_t outcome_count = 0;
@@ -200,7 +205,7 @@ TEST_P(SerialEquivalenceTest, PipelinedRequestsHaveTheirOneAtATimeOutcomes) {
       }
     }
     const Outcomes expected = serial.run_serially(requests);
-    ASSERT_EQ(pipelined.run_pipelined(requests, generator), expected)
+    ASSERT_EQ(pipelined.run_pipelined(requests, generator, final_delay), expected)
         << "burst " << burst << ":\n"
         << describe_requests(requests);
     outcome_count += expected.size();
