@@ -147,7 +147,7 @@ constexpr const char* kUnversionedTables = R"(
     username, account_id, PRIMARY KEY (username, account_id)) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS drop_copy_runs (
     username PRIMARY KEY, run_number, generation, first_number, first_cursor,
-    previous_day_run_number) WITHOUT ROWID;
+    previous_day_run_number, previous_day_positions) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS record_labels (
     run_name, engine_index, order_key, entry_index, username, text,
     PRIMARY KEY (run_name, engine_index, order_key)) WITHOUT ROWID;

@@ -1,5 +1,6 @@
 """Tests that the drop copy continues, in order, through resets, restores and partial faults."""
 
+import concurrent.futures
 import contextlib
 import http.server
 import json
@@ -167,6 +168,13 @@ def test_admin_node_that_reaches_no_engine_is_left(cluster, desk):
         server.shutdown()
 
 
+def start_day_without_engine(cluster, desk):
+    kill_nodes(cluster.get_nodes("engine-1"))
+    with desk.start_command(desk.format_day_command("start")) as command:
+        wait_until(lambda: desk.fetch_json("day show")["day_number"] == 3)
+        command.kill()
+
+
 @pytest.mark.parametrize("interruption", [None, "restart", "reset"])
 def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_copy, interruption):
     desk.apply_action("account set-engines 1 0")
@@ -178,10 +186,7 @@ def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_cop
     copy.acknowledge_reports()
     with pause_adapter(drop_copy):
         desk.end_day()
-        kill_nodes(cluster.get_nodes("engine-1"))
-        with desk.start_command(desk.format_day_command("start")) as command:
-            wait_until(lambda: desk.fetch_json("day show")["day_number"] == 3)
-            command.kill()
+        start_day_without_engine(cluster, desk)
     open_session(cluster).enter_order(1, client_order_id="order")
     copy.expect_message(ClOrdID="order")
     copy.acknowledge_reports()
@@ -199,6 +204,49 @@ def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_cop
     open_session(cluster, 2).enter_order(8, symbol=SYMBOLS[1], client_order_id="later")
     copy.expect_message(ExecType="C", ClOrdID="expiring", OrderID=order_id, OrderQty=7)
     copy.expect_message(ExecType=0, ClOrdID="later", OrderQty=8)
+
+
+@pytest.mark.parametrize("interruption", ["reset", "disconnect before the open"])
+def test_interruption_counts_no_trade_of_a_late_engine_twice(cluster, desk, drop_copy,
+                                                             interruption):
+    trade_count = 20_000  # Their reports exceed the socket buffers.
+    desk.apply_action("account set-engines 1 0")
+    desk.end_day()
+    desk.start_day()
+    copy = log_on(drop_copy, login="copy")
+    buyer = open_session(cluster, 99)
+    buyer.enter_order(trade_count + 1, symbol=SYMBOLS[1], client_order_id="large")
+    buyer.socket.close()
+    copy.expect_message(ClOrdID="large")
+    copy.acknowledge_reports()
+    copy.log_out()
+    seller = open_session(cluster, 100)
+    for _ in range(trade_count // 100):
+        seller.send_requests(*(seller.make_order(1, "S", SYMBOLS[1]) for _ in range(100)))
+        for _ in range(200):
+            seller.receive_report()
+    desk.end_day()
+
+    def disconnect_within_trades(connection):
+        connection.skip_to_message(ClOrdID="large", CumQty=100)
+        connection.socket.close()
+
+    if interruption != "reset":
+        copy = log_on(drop_copy, copy.next_number, login="copy")
+        disconnect_within_trades(copy)
+    start_day_without_engine(cluster, desk)
+    open_session(cluster).enter_order(1, client_order_id="today")
+    copy = log_on_with_reset(drop_copy)
+    copy.skip_to_message(ClOrdID="today")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_nodes)
+        if interruption == "reset":
+            disconnect_within_trades(copy)
+            copy = log_on_with_reset(drop_copy)
+        while (report := copy.skip_to_message(ClOrdID="large"))["ExecType"] != "C":
+            assert float(report["AvgPx"]) == float(report["LastPx"])
+        start.result()
+    assert (int(report["CumQty"]), float(report["AvgPx"])) == (trade_count, 100)
 
 
 def test_break_of_an_earlier_generation_names_no_later_order(cluster, desk, drop_copy):

@@ -50,6 +50,23 @@ DropCopySession::DropCopySession(AdapterContext& context, const Logon& logon, Re
   engine_.accept_logon(logon);
 }
 
+DropCopySession::Positions DropCopySession::parse_positions(const std::string& text) {
+  Positions positions;
+  std::istringstream stream{text};
+  for (std::pair<int, int> key; stream >> key.first >> key.second;) {
+    stream >> positions[key].first >> positions[key].second;
+  }
+  return positions;
+}
+
+std::string DropCopySession::format_positions(const Positions& positions) {
+  std::string text;
+  for (const auto& [key, position] : positions) {
+    text += fmt::format("{} {} {} {} ", key.first, key.second, position.first, position.second);
+  }
+  return text;
+}
+
 void DropCopySession::load_state() {
   std::string positions;
   context_.database.query_rows(
@@ -60,16 +77,14 @@ void DropCopySession::load_state() {
                      state_.last_event_time, state_.resend_time);
       },
       access_.operator_name);
-  std::istringstream stream{positions};
-  for (std::pair<int, int> key; stream >> key.first >> key.second;) {
-    stream >> state_.positions[key].first >> state_.positions[key].second;
-  }
+  state_.positions = parse_positions(positions);
   context_.database.query_rows(
-      "SELECT generation, first_number, first_cursor, previous_day_run_number FROM drop_copy_runs "
-      "WHERE username = ? AND run_number = ?",
+      "SELECT generation, first_number, first_cursor, previous_day_run_number, "
+      "previous_day_positions FROM drop_copy_runs WHERE username = ? AND run_number = ?",
       [&](SQLite::Statement& row) {
         read_columns(row, state_.generation, state_.first_number, state_.first_cursor,
-                     state_.previous_day_run_number);
+                     state_.previous_day_run_number, positions);
+        state_.previous_day_positions = parse_positions(positions);
       },
       access_.operator_name, state_.run_number);
   saved_state_ = state_;
@@ -91,31 +106,27 @@ void DropCopySession::save_state() {
     return;
   }
   saved_state_ = state_;
-  std::string positions;
-  for (const auto& [key, position] : state_.positions) {
-    positions +=
-        fmt::format("{} {} {} {} ", key.first, key.second, position.first, position.second);
-  }
-  context_.database.execute_statement("REPLACE INTO drop_copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
-                                      access_.operator_name, access_.firm_name, state_.day_number,
-                                      state_.run_number, state_.cursor, positions,
-                                      state_.last_event_time, state_.resend_time);
-  context_.database.execute_statement("REPLACE INTO drop_copy_runs VALUES (?, ?, ?, ?, ?, ?)",
-                                      access_.operator_name, state_.run_number, state_.generation,
-                                      state_.first_number, state_.first_cursor,
-                                      state_.previous_day_run_number);
+  context_.database.execute_statement(
+      "REPLACE INTO drop_copies VALUES (?, ?, ?, ?, ?, ?, ?, ?)", access_.operator_name,
+      access_.firm_name, state_.day_number, state_.run_number, state_.cursor,
+      format_positions(state_.positions), state_.last_event_time, state_.resend_time);
+  context_.database.execute_statement(
+      "REPLACE INTO drop_copy_runs VALUES (?, ?, ?, ?, ?, ?, ?)", access_.operator_name,
+      state_.run_number, state_.generation, state_.first_number, state_.first_cursor,
+      state_.previous_day_run_number, format_positions(state_.previous_day_positions));
 }
 
-void DropCopySession::start_day(std::uint32_t day_number, std::string first_cursor,
-                                std::uint64_t previous_day_run_number) {
+void DropCopySession::start_day(std::uint32_t day_number, std::string first_cursor) {
   state_.day_number = day_number;
   state_.cursor = first_cursor;
   state_.first_cursor = std::move(first_cursor);
-  state_.previous_day_run_number = previous_day_run_number;
   state_.positions.clear();
   state_.first_number = INT_MAX;
   ++state_.run_number;
   open_translators();
+  if (previous_day_translator_) {
+    previous_day_translator_->copy_base_labels();
+  }
   page_.reset();
 }
 
@@ -124,7 +135,7 @@ void DropCopySession::open_translators() {
   previous_day_translator_.reset();
   if (!state_.first_cursor.empty()) {
     previous_day_translator_.emplace(context_.database, access_.operator_name,
-                                     state_.previous_day_run_number);
+                                     state_.previous_day_run_number, state_.run_number);
   }
   may_have_expired_orders_ = true;
 }
@@ -150,7 +161,7 @@ void DropCopySession::on_fix_logon(const Logon& logon) {
   state_.first_number = INT_MAX;
   may_have_held_reports_ = true;
   if (state_.day_number >= access_.day.number) {
-    start_day(state_.day_number, state_.first_cursor, state_.previous_day_run_number);
+    start_day(state_.day_number, state_.first_cursor);
   }
 }
 
@@ -187,7 +198,9 @@ void DropCopySession::process_slice() {
 void DropCopySession::finish_page() {
   if (page_->cursor.empty() || !page_->next_day_cursor.empty()) {
     release_held_reports();
-    return start_day(state_.day_number + 1, page_->next_day_cursor, state_.run_number);
+    state_.previous_day_run_number = state_.run_number;
+    state_.previous_day_positions = state_.positions;
+    return start_day(state_.day_number + 1, page_->next_day_cursor);
   }
   if (page_->is_at_end && page_->warning.empty()) {
     release_held_reports();
@@ -278,13 +291,15 @@ void DropCopySession::process_event(const RecordedEvent& event) {
     return engine_.send_report(make_news(
         "history_unavailable", fmt::format("day {}: {}", state_.day_number, event.reason)));
   }
-  auto& last_position = state_.positions[{event.generation, event.engine_index}];
-  if (event.position <= last_position) {
+  const std::pair<int, int> key{event.generation, event.engine_index};
+  const bool is_of_previous_day = (page_->previous_day_engines >> event.engine_index & 1) != 0;
+  auto& last_position = state_.positions[key];
+  if (event.position <= last_position ||
+      (is_of_previous_day && event.position <= state_.previous_day_positions[key])) {
     return;  // A restart has interrupted its page.
   }
   last_position = event.position;
   state_.last_event_time = std::max(state_.last_event_time, event.time);
-  const bool is_of_previous_day = (page_->previous_day_engines >> event.engine_index & 1) != 0;
   EventTranslator& translator =
       is_of_previous_day ? previous_day_translator_.value() : *translator_;
   if (auto translation = translator.translate_event(event)) {

@@ -54,9 +54,10 @@ class DropCopySession final : SessionListener {
     WallTime resend_time;  // The client may have the events through it.
     int generation = kUnknownGeneration;
     int first_number = INT_MAX;  // The reports from this MsgSeqNum on are of this run.
-    /// Both are set while an engine that was unavailable has yet to finish the previous day.
+    /// These are set while an engine that was unavailable has yet to finish the previous day.
     std::string first_cursor;
     std::uint64_t previous_day_run_number = 0;
+    Positions previous_day_positions;  // That run may have passed `first_cursor`.
 
     bool operator==(const State&) const = default;
   };
@@ -65,10 +66,11 @@ class DropCopySession final : SessionListener {
   void on_fix_logon(const Logon& logon) override;
   void on_fix_request(const Message& request, WallTime arrival_time) override;
 
+  [[nodiscard]] static Positions parse_positions(const std::string& text);
+  [[nodiscard]] static std::string format_positions(const Positions& positions);
   void load_state();
-  /// See State for `first_cursor` and `previous_day_run_number`.
-  void start_day(std::uint32_t day_number, std::string first_cursor = {},
-                 std::uint64_t previous_day_run_number = 0);
+  /// With a `first_cursor`, the previous day's fields of State must be set.
+  void start_day(std::uint32_t day_number, std::string first_cursor = {});
   void open_translators();
   void finish_page();
   /// Continues with the first day that may differ from what has been read.

@@ -86,6 +86,21 @@ EventTranslator::EventTranslator(Database& database, const std::string& owner,
       name_prefix_{owner + '\x01'},
       orders_{database, fmt::format("{}{:010}", name_prefix_, run_number), {}} {}
 
+// The name sorts between those of the base run and the next one.
+EventTranslator::EventTranslator(Database& database, const std::string& owner,
+                                 std::uint64_t base_run_number, std::uint64_t run_number)
+    : database_{database},
+      name_prefix_{owner + '\x01'},
+      orders_{database, fmt::format("{}{:010}-{}", name_prefix_, base_run_number, run_number), {}},
+      base_orders_{{database, fmt::format("{}{:010}", name_prefix_, base_run_number), {}}} {}
+
+void EventTranslator::copy_base_labels() {
+  database_.execute_statement(
+      "REPLACE INTO record_labels SELECT ?, engine_index, order_key, entry_index, username, text "
+      "FROM record_labels WHERE run_name = ?",
+      orders_.get_username(), base_orders_.value().get_username());
+}
+
 std::optional<EventTranslator::Translation> EventTranslator::translate_event(
     const RecordedEvent& event) {
   const bool answers_order = event.type == Type::kAccepted || event.type == Type::kReplaced ||
@@ -176,7 +191,9 @@ EventTranslator::Label EventTranslator::take_label(const RecordedEvent& event) {
 }
 
 std::optional<Order> EventTranslator::find_order(const RecordedEvent& event, OrderId order_id) {
-  return orders_.find_order(make_key(event.account_id, order_id));
+  const std::uint64_t key = make_key(event.account_id, order_id);
+  std::optional<Order> order = orders_.find_order(key);
+  return order || !base_orders_ ? order : base_orders_->find_order(key);
 }
 
 Order EventTranslator::make_order(const RecordedEvent& event, const Label& label) {
@@ -245,8 +262,8 @@ bool EventTranslator::delete_expired_orders() {
         "engine_index, order_key FROM record_labels WHERE run_name > ? AND run_name < ? LIMIT ?) "
         "RETURNING 1"}) {
     database_.query_rows(
-        sql, [&](SQLite::Statement&) { has_deleted = true; }, name_prefix_, orders_.get_username(),
-        kMaxDeletedRowCount);
+        sql, [&](SQLite::Statement&) { has_deleted = true; }, name_prefix_,
+        (base_orders_ ? *base_orders_ : orders_).get_username(), kMaxDeletedRowCount);
   }
   return has_deleted;
 }

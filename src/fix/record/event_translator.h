@@ -17,10 +17,18 @@ class EventTranslator {
 
   /// Each `run_number` of an `owner` starts without orders.
   EventTranslator(Database& database, const std::string& owner, std::uint64_t run_number);
+  /// Continues the day of `base_run_number` for the later `run_number`. It leaves the base run
+  /// unchanged, so that another run can repeat the same events.
+  EventTranslator(Database& database, const std::string& owner, std::uint64_t base_run_number,
+                  std::uint64_t run_number);
+
+  /// Must precede the first event of a run that has a base.
+  void copy_base_labels();
 
   /// Returns std::nullopt for an event that changes no order.
   [[nodiscard]] std::optional<Translation> translate_event(const RecordedEvent& event);
-  /// Deletes some orders of the owner's earlier runs. Returns whether there may be more.
+  /// Deletes some orders of the owner's earlier runs, but none of the base. Returns whether there
+  /// may be more.
   bool delete_expired_orders();
 
  private:
@@ -41,6 +49,7 @@ class EventTranslator {
   Database& database_;
   std::string name_prefix_;
   LoginStore orders_;  // Its username also names the run's rows in `record_labels`.
+  std::optional<LoginStore> base_orders_;
 };
 
 }  // namespace kestrel::fix
