@@ -188,7 +188,9 @@ def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_cop
         desk.end_day()
         start_day_without_engine(cluster, desk)
     open_session(cluster).enter_order(1, client_order_id="order")
+    copy.socket.settimeout(5)
     copy.expect_message(ClOrdID="order")
+    copy.socket.settimeout(TIMEOUT_SECONDS)
     copy.acknowledge_reports()
     if interruption:
         drop_copy.stop_process()
