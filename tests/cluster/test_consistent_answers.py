@@ -136,6 +136,16 @@ def test_silent_engine_hides_no_reservation_that_it_cannot_have_released(cluster
         "1000.0000", "0.0000"]
 
 
+def test_silent_engine_hides_no_account_that_is_near_its_limit(cluster, desk):
+    desk.apply_action("account set-balance 7 1000")
+    open_session(cluster, 7).enter_order(10, symbol=SYMBOLS[1])
+    for node in cluster.get_nodes("engine-0"):
+        node.pause()
+    [account] = desk.fetch_json("account top --limit 1")["accounts"]
+    assert (account["account_id"], account["warning"], account["reserved"]) == (7, True, None)
+    assert desk.fetch_json("firm show default")["account_warning_count"] == 1
+
+
 def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)

@@ -168,8 +168,11 @@ void add_reserved_amounts(Call& call, Sequence min_sequence, std::span<AccountUs
     account_ids.erase(gateway_id);
   }
   for (const GatewayView& view : call.get_reader().fetch_views(account_ids, min_sequence).views) {
+    AccountUsage& row = *rows_by_id.at(view.exposure.account_id);
     if (is_view_current(call, view, lag)) {
-      rows_by_id.at(view.exposure.account_id)->copy_view(view);
+      row.copy_view(view);
+    } else {
+      row.unconfirmed_use = std::max(view.exposure.buy_exposure, view.exposure.sell_exposure);
     }
   }
   add_engine_totals(call, accounts);

@@ -26,12 +26,16 @@ struct AccountUsage {
   /// By how much the day's fills exceed `filled`, which saturates. See fetch_excess_filled.
   std::optional<MoneySum> excess_filled = 0;
 
-  /// Returns the higher exposure or, without `reserved`, a lower bound of it.
+  /// What the owner enforces, if its view may lack a silent engine's cancels.
+  std::optional<Money> unconfirmed_use;
+
+  /// Returns the higher exposure. Without `reserved`, it serves only to rank and to warn: it is
+  /// `unconfirmed_use`, or else a lower bound.
   [[nodiscard]] Money get_use() const {
     if (reserved) {
       return std::max(buy_exposure, sell_exposure);
     }
-    return ledger->is_net() ? Money{} : filled;
+    return unconfirmed_use.value_or(ledger->is_net() ? Money{} : filled);
   }
 
   /// Returns the exact value of `exposure`, which is one of the two above, or of get_use().

@@ -13,7 +13,7 @@ struct FirmTotals {
   std::size_t warning_count = 0;       // Of the accounts that are near their balance.
   std::optional<MoneySum> credit = 0;  // Unknown while an account's is its maximum.
   std::optional<MoneySum> use = 0;
-  Money min_use;  // A lower bound of `use`, for the warning.
+  Money warning_use;  // The sum of AccountUsage::get_use.
 };
 
 void add_amount(std::optional<MoneySum>& sum, std::optional<MoneySum> amount) {
@@ -31,7 +31,7 @@ Json describe_totals(const FirmTotals& totals) {
             has_limit ? describe_sum(firm.limit.units - totals.credit.value_or(kMaxFilled.units))
                       : Json()},
            {"used", describe_sum(totals.use)},
-           {"warning", has_limit && firm.is_near_limit(totals.min_use, firm.limit)},
+           {"warning", has_limit && firm.is_near_limit(totals.warning_use, firm.limit)},
            {"account_warning_count", totals.warning_count}});
   return result;
 }
@@ -71,7 +71,7 @@ ApiResult<std::vector<FirmTotals>> fetch_firm_totals(Call& call, std::optional<F
                               std::max(account.view_sequence, copy->last_sequence));
     }
     add_amount(entry.use, account.complete_exposure(account.get_use()));
-    entry.min_use = std::min(entry.min_use + account.get_use(), kMaxFilled);
+    entry.warning_use = std::min(entry.warning_use + account.get_use(), kMaxFilled);
     entry.warning_count += entry.firm.is_near_limit(account.get_use(), account.balance) ? 1 : 0;
   }
   std::erase_if(totals, is_excluded);

@@ -1,5 +1,7 @@
 // HashChain fails a test in which a committed command is lost.
 
+#include <gtest/gtest-spi.h>
+
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -185,6 +187,17 @@ TEST_P(WitnessTest, StopsOfAWholeGroupNameNoWitness) {
     run_for(300ms);
     EXPECT_FALSE(*hosts[index].disk.has_file("replica.witness"));
   }
+}
+
+// See journal/bugs/staggered_stop_needs_last_replica.md.
+TEST_P(WitnessTest, KnownBugFirstTwoReplicasOfAStaggeredStopContinue) {
+  stop_survivor();
+  run_for(2s);
+  get_replica(witness_).on_stop();
+  kill_replica(witness_);
+  start_replica(kThird);
+  start_replica(survivor_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_commit(10s)), "run_until_commit");
 }
 
 class EarlierRuleVersionTest : public RunningGroupTest {
