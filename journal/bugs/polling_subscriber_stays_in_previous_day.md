@@ -12,8 +12,11 @@ On a busy feed, the gap's requests took a second poll, by which time the known e
 
 Fix: Without live packets, a probe requests twice as many messages as followed the previous one, up to 32 packets. A subscriber that uses snapshots takes
 one if the previous day has not ended within 3 s. A longer `kMaxEndAge` was rejected, because the book would be older.
+A second model tester showed that this still failed at 600 messages a second and a poll every 0.9 s: a probe that fell short left a gap, and
+no probe was sent during a gap. A gap whose end is outdated is now requested by a probe.
 
-Test: `test_slowly_polling_subscriber_requests_the_messages_of_a_whole_interval` and `test_long_end_of_a_day_ends_with_a_snapshot`, and the same
+Test: `test_gap_with_an_outdated_end_is_requested_together_with_the_end`,
+`test_slowly_polling_subscriber_requests_the_messages_of_a_whole_interval` and `test_long_end_of_a_day_ends_with_a_snapshot`, and the same
 cases in `FeedReceiverTest`. The tester's scripts now give a book after 3.9 s, and a current one after 25 of 25 polls.
 
 Cost: Up to 32 requests for each probe, of which about half get a heartbeat.

@@ -236,15 +236,14 @@ void FeedReceiver::request_messages(MonotonicTime now) {
     requested_end_ = 0;
   }
   if (requested_end_ <= next_number_) {
-    deadline_ = is_live(now) ? *live_time_ + kProbeDelay : hear_time_ + kPollInterval;
+    deadline_ = is_live(now) ? *live_time_ + kProbeDelay : arrival_time_ + kPollInterval;
     if (!has_gap && !should_probe_ && !later_session_time_ && now < deadline_) {
       return;
     }
     requested_end_ = next_number_;
     retry_time_ = now + (has_gap ? kRequestTimeout : kPollInterval);
-    if (!has_gap) {
+    if (!has_gap || (is_polling(now) && now >= arrival_time_ + kMaxEndAge)) {
       send_probe(now);
-      ++requested_end_;
     }
   }
   // Several requests are outstanding, each for what one reply certainly holds.
@@ -258,15 +257,17 @@ void FeedReceiver::request_messages(MonotonicTime now) {
   deadline_ = retry_time_;
 }
 
-/// Without live packets, it requests twice as many messages as followed the previous probe, so that
-/// the replies reach the end at any poll interval.
+/// Without live packets, it requests the gap and twice as many messages as followed the previous
+/// probe, so that the replies reach the end at any poll interval.
 void FeedReceiver::send_probe(MonotonicTime now) {
   std::uint64_t count = 1;
-  if (hear_time_ > live_time_.value_or(MonotonicTime{}) && !is_live(now)) {
+  const std::uint64_t gap_size = std::max(end_number_, next_number_) - next_number_;
+  if (is_polling(now)) {
     send_request(kEndRequestNumber, 1);  // A busy feed has no empty reply.
-    count = std::clamp(2 * (next_number_ - probe_number_), count, kMaxRequestedCount);
+    count = std::clamp(gap_size + 2 * (next_number_ - probe_number_), count, kMaxRequestedCount);
   }
   probe_number_ = next_number_;
+  requested_end_ = next_number_ + std::clamp<std::uint64_t>(gap_size, 1, count);
   for (std::uint64_t offset = 0; offset < count; offset += kMinPacketCapacity) {
     send_request(next_number_ + offset, kMinPacketCapacity);
   }
@@ -284,6 +285,10 @@ bool FeedReceiver::is_current(MonotonicTime now) const {
 
 bool FeedReceiver::has_last_code(itch::SystemCode code) const {
   return !book_.get_system_codes().empty() && book_.get_system_codes().back() == code;
+}
+
+bool FeedReceiver::is_polling(MonotonicTime now) const {
+  return hear_time_ > live_time_.value_or(MonotonicTime{}) && !is_live(now);
 }
 
 bool FeedReceiver::is_live(MonotonicTime now) const {

@@ -81,6 +81,8 @@ class FeedReceiver {
   [[nodiscard]] bool add_snapshot_packet(const soup::Packet& packet,
                                          std::optional<std::uint64_t>& first_number);
   [[nodiscard]] bool has_last_code(itch::SystemCode code) const;
+  /// Returns whether it gets replies, but no live packets.
+  [[nodiscard]] bool is_polling(MonotonicTime now) const;
   [[nodiscard]] bool is_live(MonotonicTime now) const;
   void request_messages(MonotonicTime now);
   void send_probe(MonotonicTime now);

@@ -219,6 +219,9 @@ class FeedReceiver:
     def _is_end_known(self) -> bool:
         return not self._should_probe and self._later_session_time == math.inf
 
+    def _is_polling(self, now: float) -> bool:
+        return self._hear_time > self._live_time and not self._is_live(now)
+
     def _is_live(self, now: float) -> bool:
         return now < self._live_time + _PROBE_DELAY
 
@@ -268,14 +271,13 @@ class FeedReceiver:
             self._requested_end = 0
         if self._requested_end <= self.next_number:
             self.deadline = (self._live_time + _PROBE_DELAY if self._is_live(now)
-                             else self._hear_time + _POLL_INTERVAL)
+                             else self._arrival_time + _POLL_INTERVAL)
             if not has_gap and self._is_end_known() and now < self.deadline:
                 return
             self._requested_end = self.next_number
             self._retry_time = now + (_REQUEST_TIMEOUT if has_gap else _POLL_INTERVAL)
-            if not has_gap:
+            if not has_gap or self._is_polling(now) and now >= self._arrival_time + _MAX_END_AGE:
                 self._send_probe(now)
-                self._requested_end += 1
         # Several requests are outstanding, each for what one reply certainly holds.
         gap_end = min(self._buffered_packets, default=self._end_number)
         while self._requested_end < min(gap_end, self.next_number + _MAX_REQUESTED_COUNT):
@@ -285,15 +287,17 @@ class FeedReceiver:
         self.deadline = self._retry_time
 
     def _send_probe(self, now: float) -> None:
-        """Without live packets, request twice as many messages as followed the previous probe.
+        """Without live packets, request the gap and twice what followed the previous probe.
 
         The replies then reach the end at any poll interval.
         """
-        count = 1
-        if self._hear_time > self._live_time and not self._is_live(now):
+        count, gap_size = 1, max(self._end_number - self.next_number, 0)
+        if self._is_polling(now):
             self._send_request(_END_REQUEST_NUMBER, 1)  # A busy feed has no empty reply.
-            count = min(max(2 * (self.next_number - self._probe_number), 1), _MAX_REQUESTED_COUNT)
+            count = gap_size + 2 * (self.next_number - self._probe_number)
+            count = min(max(count, 1), _MAX_REQUESTED_COUNT)
         self._probe_number = self.next_number
+        self._requested_end = self.next_number + min(max(gap_size, 1), count)
         for offset in range(0, count, _REPLY_CAPACITY):
             self._send_request(self.next_number + offset, _REPLY_CAPACITY)
 

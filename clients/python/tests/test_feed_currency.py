@@ -82,6 +82,16 @@ def test_slowly_polling_subscriber_requests_the_messages_of_a_whole_interval(har
     assert harness.receiver.is_current(harness.now + 1)
 
 
+def test_gap_with_an_outdated_end_is_requested_together_with_the_end(harness):
+    harness.poll_after(2)
+    for first_number, end_number in (40, 40), (2, 28):
+        harness.send_packet(first_number, end_number, is_reply=True)
+    assert {("request", 2**63 - 1, 1, 0), ("request", 54, 26, 0)} <= set(harness.poll_after(0.9))
+    for first_number, end_number in (78, 78), (28, 54), (54, 78):
+        harness.send_packet(first_number, end_number, is_reply=True)
+    assert harness.is_current()
+
+
 def test_long_end_of_a_day_ends_with_a_snapshot(harness):
     for number in 2, 3:
         harness.send_packet(1, 1, SECOND_DAY, is_reply=True)

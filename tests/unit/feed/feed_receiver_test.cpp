@@ -201,6 +201,19 @@ TEST_F(FeedReceiverTest, SlowlyPollingSubscriberRequestsTheMessagesOfAWholeInter
   EXPECT_TRUE(receiver_.is_current(now_ + 1s));
 }
 
+TEST_F(FeedReceiverTest, GapWithAnOutdatedEndIsRequestedTogetherWithTheEnd) {
+  is_reply_ = true;
+  poll_after(2s);
+  send_packet(40, 40);
+  send_packet(2, 28);
+  EXPECT_THAT(poll_after(900ms), testing::IsSupersetOf({fmt::format("request {}+1 at 0", INT64_MAX),
+                                                        std::string{"request 54+26 at 0"}}));
+  send_packet(78, 78);
+  send_packet(28, 54);
+  send_packet(54, 78);
+  EXPECT_TRUE(receiver_.is_current(now_));
+}
+
 TEST_F(FeedReceiverTest, LongEndOfADayEndsWithASnapshot) {
   is_reply_ = true;
   for (std::uint64_t number = 2; number < 4; ++number) {
