@@ -388,23 +388,35 @@ void RecordService::run_maintenance(const std::stop_token& stop_token) {
 }
 
 Result<> RecordService::run_archive_job(ArchiveRequest job, const std::stop_token& stop_token) {
-  const auto readable_index = wait_for_readable_index({.last_index = job.min_index});
+  std::uint32_t current_day = 0;
+  std::uint64_t min_index = job.min_index;
+  runtime_.get_event_loop().execute_task([&] {
+    current_day = node_.get_engine().get_market().get_day_number();
+    min_index = std::max(min_index, replica_.get_applied_index());
+  });
+  const auto readable_index = wait_for_readable_index({.last_index = min_index});
   KESTREL_RETURN_IF_ERROR(readable_index);
   std::unique_lock lock{reader_mutex_};
   const auto end_index = reader_.find_day_end(job.day_number, *readable_index);
-  lock.unlock();
   KESTREL_RETURN_IF_ERROR(end_index);
-  KESTREL_RETURN_IF_ERROR(store_pending_manifest(/*has_files=*/false));
+  // The files can have later days too, such as all those before the engine was added.
+  ArchiveCoverage file_coverage{job.day_number};
+  while (file_coverage.day_number < current_day &&
+         reader_.find_day_end(file_coverage.day_number, *readable_index) == *end_index) {
+    ++file_coverage.day_number;
+  }
+  lock.unlock();
+  KESTREL_RETURN_IF_ERROR(store_pending_manifest(std::nullopt));
   const ByteBuffer genesis_image =
       std::make_unique<EngineReplay>(runtime_.get_context(), runtime_.get_context().genesis)
           ->save_checkpoint();
   KESTREL_RETURN_IF_ERROR(
       store_->archive_files(*end_index, *readable_index, genesis_image,
                             std::bind_front(&RecordService::poll_long_task, this, stop_token)));
-  return store_pending_manifest(/*has_files=*/true);
+  return store_pending_manifest(file_coverage);
 }
 
-Result<> RecordService::store_pending_manifest(bool has_files) {
+Result<> RecordService::store_pending_manifest(std::optional<ArchiveCoverage> file_coverage) {
   if (pending_manifest_.empty()) {
     return {};  // An admin node of 0.4.0 sends none.
   }
@@ -413,7 +425,7 @@ Result<> RecordService::store_pending_manifest(bool has_files) {
   // An unreadable manifest is replaced, and proves no coverage.
   const auto stored = catalog.find_archive(runtime_.get_context().genesis.generation);
   manifest.coverage =
-      std::max(has_files ? manifest.coverage : ArchiveCoverage{},
+      std::max(file_coverage ? std::max(manifest.coverage, *file_coverage) : ArchiveCoverage{},
                stored && stored->archive ? stored->archive->manifest.coverage : ArchiveCoverage{});
   return catalog.store_manifest(catalog.get_directory(), manifest.encode());
 }

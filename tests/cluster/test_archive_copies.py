@@ -60,7 +60,6 @@ def test_partial_archive_of_an_earlier_generation_is_completed_from_both_peers(i
     assert export_first_day(hosts) == rows
 
 
-@pytest.mark.xfail(reason="repeated_archive_after_add_engine", raises=AssertionError, strict=True)
 def test_added_engines_first_archiving_leaves_earlier_days_complete(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
