@@ -5,57 +5,43 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
-- [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [drop_copy_stops_at_open_with_engine_down](drop_copy_stops_at_open_with_engine_down.md): An engine that is down at the open stops the drop copy of every other engine
-- [ended_day_export_changes](ended_day_export_changes.md): Two order exports of one closed day differ
+- [archive_repeats_open_segment](archive_repeats_open_segment.md): a small venue's archive has the same entries many times
+- [audit_row_beyond_capacity](audit_row_beyond_capacity.md): a kill's audit row can be lost after 65,536 unsynced controls
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
-- [fix-resend-clock-step](fix-resend-clock-step.md): After a clock step, a resend whose original never arrived can enter the next day
-- [holds-stall-a-session](holds-stall-a-session.md): on separate machines, expiring holds stopped a session for 6 s
 - [K34](K34.md): The target of 20 µs at p99 is missed
-- [lost_account_service_disks_block_trading](lost_account_service_disks_block_trading.md): With a trimmed journal, the loss of all of a shard's disks stops its logins
+- [listing_skips_market_call](listing_skips_market_call.md): an instrument that is added during the market's call trades at once
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [plain-overload](plain-overload.md): a plain client's cancel waits behind its own unread orders
-- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that are over a second apart never lengthen the leader timeout
 - [request-id-capacity](request-id-capacity.md): After 4 million chosen request ids, every further one but a kill's is refused
-- [seed-153810](seed-153810.md): a link that breaks just after a slow period is relayed late
 - [slow-gateway](slow-gateway.md): a gateway that lacks CPU time keeps its sessions
-- [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day can get `stale_order`
+- [staggered_stop_needs_last_replica](staggered_stop_needs_last_replica.md): After a staggered stop, a group needs the replica that stopped last
 - [superseded-in-doubt](superseded-in-doubt.md): An action gets `superseded` although no later one exists
-- [survivor_reboot_blocks_group](survivor_reboot_blocks_group.md): With one replica down, a reboot of a second blocks the group
-- [upgrade_forgets_last_price](upgrade_forgets_last_price.md): The upgrade from 0.3.1 forgets the last trade prices
 
 ## Partly fixed
 
 - [bench-feed-loss](bench-feed-loss.md): the bench's subscriber missed live feed messages at 3M orders/s
-- [account_show_reports_canceled_orders](account_show_reports_canceled_orders.md): `account show` counts an order after its confirmed cancel
 - [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
-- [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
-- [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
-- [drop_copy_follows_account_to_next_firm](drop_copy_follows_account_to_next_firm.md): A drop copy silently lost the trades of an account that left the firm
+- [cancel-behind-replace](cancel-behind-replace.md): a Cancel waited behind a held request that names or crosses its order
 - [firm_drop_copy_stops_with_other_shard](firm_drop_copy_stops_with_other_shard.md): A firm's drop copy stopped while another shard's account services were down
 - [fix-accepted-order-not-live](fix-accepted-order-not-live.md): An order that was live is reported as Rejected if its answer is lost and it then closes unfilled
+- [fix-resend-clock-step](fix-resend-clock-step.md): After a clock step, a resend whose original never arrived could enter the next day
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
-- [https_delays_drop_copy](https_delays_drop_copy.md): With https admin URLs, idle drop copy sessions used all CPUs
 - [import_blocks_kill](import_blocks_kill.md): An import delayed kills and limits while trading continued
 - [import_refuses_credit_reallocation](import_refuses_credit_reallocation.md): An updating import cannot move credit between accounts of a firm at its limit
-- [instrument_import_lists_one_invalid_row](instrument_import_lists_one_invalid_row.md): a refused `instrument import` names only its first invalid row
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
-- [lagging_journal_grows_sequencer_memory](lagging_journal_grows_sequencer_memory.md): A lagging trade journal grew the sequencer's memory without back-pressure or an alert
 - [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
-- [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
-- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stays `failed` after a transient read error of its log
-- [request-id-is-secret](request-id-is-secret.md): The repeat of a request id returns its password or token
-- [venue_retry_without_row_applies_twice](venue_retry_without_row_applies_twice.md): The venue's retry of a firm's lost transfer applied twice at a node without its audit row
+- [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day got `stale_order`
 
 ## Inherent limits
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
+- [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
 - [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
+- [drop_copy_misnames_moved_order](drop_copy_misnames_moved_order.md): The new firm's drop copy lacks the FIX ids of an order that rested during the move
 - [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K11](K11.md): a gateway approved orders while it lacked events
@@ -64,12 +50,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K36](K36.md): An election waits for both remaining disks
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
+- [survivor_reboot_blocks_group](survivor_reboot_blocks_group.md): With one replica down, a reboot of a second blocked the group
 
 ## Only with data of an earlier release
 
 - [archives-1](archives-1.md): after retention, a new generation listed no voided execution
 - [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
-- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving (fixed, but a day that 0.4.0 archived can need `--allow-gaps`)
 - [replication-9](replication-9.md): A marker older than its data directory erased acked orders
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
@@ -85,7 +71,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [account_services_load_stale_shard_checkpoint](account_services_load_stale_shard_checkpoint.md): Going from four account services to two and back stopped every account
 - [account_services_never_reread_checkpoints](account_services_never_reread_checkpoints.md): After a transient read error at their start, both account services stayed `recovering`
 - [account_show_mixes_engine_states](account_show_mixes_engine_states.md): `account show` reported an exposure that the account never had
+- [account_show_reports_canceled_orders](account_show_reports_canceled_orders.md): `account show` counts an order after its confirmed cancel
 - [action-across-generations](action-across-generations.md): an action that waits through a new generation undoes a later one
+- [activation_drops_news_of_moved_account](activation_drops_news_of_moved_account.md): A drop copy that was away over the activation got no News of an earlier move
 - [adapter-1](adapter-1.md): after a lost FIX state directory, a live order was rejected as stale and then entered again
 - [adapter-2](adapter-2.md): the FIX adapter's own login made an execution `outcome_unknown`
 - [adapter-3](adapter-3.md): the FIX adapter's query of its epoch was dropped, or sent during a day roll
@@ -131,12 +119,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [break-before-first-join](break-before-first-join.md): a withdrawal ignores a break that a starting gateway skipped
 - [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [break_after_restore_leaves_exposure](break_after_restore_leaves_exposure.md): A break after a restore leaves a false exposure in queries
+- [break_changes_other_auction](break_changes_other_auction.md): A break of an earlier auction was subtracted from a later one
 - [break_closes_killed_session](break_closes_killed_session.md): A trade break closed a killed account's session
 - [break_closes_twice_killed_session](break_closes_twice_killed_session.md): A trade break closes the session of an account that was killed twice
 - [break_erases_whole_auction](break_erases_whole_auction.md): Breaking an auction's last match erased the whole auction from prices, depth and the libraries' books
 - [break_keeps_gross_firm_credit](break_keeps_gross_firm_credit.md): A trade break did not return a gross account's firm credit
 - [break_limit_error_names_instruments](break_limit_error_names_instruments.md): The limit of trade breaks was reported as that of instruments
 - [break_of_earlier_day_after_migration](break_of_earlier_day_after_migration.md): After the upgrade from 0.1.0, `trades break` voids a match of an earlier day
+- [broken_trade_sets_later_prices](broken_trade_sets_later_prices.md): A broken trade sets the reopening price, the official close and the next day's band
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
@@ -147,6 +137,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [certificate_of_other_host_is_accepted](certificate_of_other_host_is_accepted.md): a command sent its token to a server whose certificate is for another host
 - [changed-auction](changed-auction.md): an order for the open executed in the closing auction
 - [checker-earlier-engine-set](checker-earlier-engine-set.md): `kestrel bench --config` reports a P2 violation for an account whose engine set precedes the checked stream
+- [checker-ignores-limits](checker-ignores-limits.md): the history checker passed orders that broke a limit
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [checkpoint-stream-gap](checkpoint-stream-gap.md): each checkpoint of the sequencer interrupted the trade stream
 - [checkpoint_copies_reference_events_at_once](checkpoint_copies_reference_events_at_once.md): after large imports, each checkpoint stalled all sequencer replicas
@@ -162,6 +153,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [clients-8](clients-8.md): after an interrupted restatement, a resolution counted executions twice
 - [clients-9](clients-9.md): a client that did not read made a gateway allocate gigabytes
 - [clock-offset-overflow](clock-offset-overflow.md): SendingTimes a century apart overflowed the FIX adapter's clock offset
+- [clock_query_stops_trading_during_import](clock_query_stops_trading_during_import.md): during a large import, any operator's `action time` stops all trading
 - [closed-day-hole](closed-day-hole.md): a new generation dropped executions of a day that 0.1.0 had closed, without the flag
 - [closed_snapshot_connections_stay_counted](closed_snapshot_connections_stay_counted.md): A replica kept a snapshot connection for 60 s after its subscriber had closed it
 - [closes-1](closes-1.md): a pause that has ended closes a session at its first order for a bound account
@@ -199,6 +191,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [console-details](console-details.md): five small faults of the console
 - [console-retries](console-retries.md): the console sent withdrawals that nobody had confirmed, and listed actions out of order
 - [console_action_changes_token](console_action_changes_token.md): the console sent a pending action again under the next operator's token
+- [console_address_ignores_tls_port](console_address_ignores_tls_port.md): `kestrel console` gave a plain HTTP address although TLS was set up
 - [console_audit_panel_breaks_on_argument](console_audit_panel_breaks_on_argument.md): one refused request blanked the console's audit panel
 - [console_changes_what_was_not_meant](console_changes_what_was_not_meant.md): an operator could change what they did not mean to
 - [console_shows_previous_operator](console_shows_previous_operator.md): the next operator of a tab saw the previous one's data
@@ -213,6 +206,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [corrupt_audit_line_blocks_promotion](corrupt_audit_line_blocks_promotion.md): One corrupt audit line makes every promotion fail, after it has barred the old site
 - [covered-mass-cancel](covered-mass-cancel.md): a Mass Cancel behind one for another sell side waited out a gap or a login
 - [cpp_client_lacks_documented_options](cpp_client_lacks_documented_options.md): the C++ `Client` could not set `reports_trading_status` or `max_output_delay`
+- [cpp_subscriber_loses_moved_symbol](cpp_subscriber_loses_moved_symbol.md): A C++ subscriber had no book of a moved instrument while its previous engine was down
 - [credit_move_without_request_id_applies_twice](credit_move_without_request_id_applies_twice.md): A credit move without a request id applied at each retry
 - [cross_trade_has_foreign_match_number](cross_trade_has_foreign_match_number.md): The feed's Cross Trade had the match number of another instrument
 - [cursor-after-trimmed-history](cursor-after-trimmed-history.md): a C++ cursor that was stored in `on_executed` repeated executions if history was unavailable
@@ -249,16 +243,24 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [desk-8](desk-8.md): the only attempt of an applied action was audited as `duplicate`
 - [disabled-login-message](disabled-login-message.md): a disabled login was told that another login had taken its accounts
 - [disk_stall_leaves_permanent_feed_gap](disk_stall_leaves_permanent_feed_gap.md): A stalled read under load left a feed gap on every replica
+- [down_discards_witness](down_discards_witness.md): `cluster down` after a clean stop blocked a group with one replica down
 - [drains-1](drains-1.md): stopping the FIX adapter dropped the held cancel of a connected client
 - [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
+- [drop_copy_break_names_other_order](drop_copy_break_names_other_order.md): After a restore, the drop copy reported a break under another order
+- [drop_copy_follows_account_to_next_firm](drop_copy_follows_account_to_next_firm.md): A moved account's earlier orders and trades went to its new firm
 - [drop_copy_gives_order_another_clients_ids](drop_copy_gives_order_another_clients_ids.md): The drop copy gave an OUCH order the names of a FIX replace that was too late
+- [drop_copy_logs_copied_rejects](drop_copy_logs_copied_rejects.md): a drop copy logged other logins' rejects as its own refusals
+- [drop_copy_names_order_after_takeover](drop_copy_names_order_after_takeover.md): After a takeover on one gateway, an order got the previous session's label
 - [drop_copy_reset_reopens_filled_order](drop_copy_reset_reopens_filled_order.md): A drop copy reset sent a Trade before its order's New
 - [drop_copy_reset_repeats_without_mark](drop_copy_reset_repeats_without_mark.md): A drop copy reset repeated the current day without PossResend
 - [drop_copy_skips_days_after_restore](drop_copy_skips_days_after_restore.md): After a restore, the drop copy skipped trades and kept voided ones without News
 - [drop_copy_splits_replaced_ouch_order](drop_copy_splits_replaced_ouch_order.md): The drop copy changed the OrderID of an OUCH order that FIX replaced
 - [drop_copy_stalls_with_one_disk](drop_copy_stalls_with_one_disk.md): One backup's stalled disk stopped the drop copy
 - [drop_copy_stays_at_cut_off_admin](drop_copy_stays_at_cut_off_admin.md): The drop copy stayed at an admin node that could not reach an engine
+- [drop_copy_stops_at_open_with_engine_down](drop_copy_stops_at_open_with_engine_down.md): An engine that was down at the open stopped the drop copy of every other engine
 - [end_of_session_is_sent_once](end_of_session_is_sent_once.md): End of Session was one datagram
+- [ended_day_export_changes](ended_day_export_changes.md): Two order exports of one closed day differ
+- [engine_partition_closes_unrelated_sessions](engine_partition_closes_unrelated_sessions.md): The end of one engine's partition closed every session
 - [exclusions-1](exclusions-1.md): a rejected Mass Cancel canceled another login's orders at a later `move_to_gateway`
 - [exclusions-2](exclusions-2.md): `log_out` reported success while a Modify that reverted another was unapplied
 - [exclusions-3](exclusions-3.md): a plain session's order for an excluded account without an owner got no reply
@@ -281,6 +283,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [firm_deposit_applies_twice_after_new_generation](firm_deposit_applies_twice_after_new_generation.md): A firm's lost deposit applied twice in a new generation
 - [firm_export_cannot_resume_after_move](firm_export_cannot_resume_after_move.md): A firm's trade export could not resume after a move
 - [firm_export_pages_use_old_members](firm_export_pages_use_old_members.md): A firm's trade export used an old list of accounts
+- [firm_order_list_times_out](firm_order_list_times_out.md): `orders list --firm` timed out at 9 million open orders, even with `--limit`
 - [firm_password_reset_gets_http_500](firm_password_reset_gets_http_500.md): After generation 0, a firm's password reset with a guessable request id got HTTP 500
 - [firm_resumes_another_clusters_export](firm_resumes_another_clusters_export.md): A firm's operator resumed another cluster's trade export
 - [first-election](first-election.md): A group that lost two disks could start again as a new one
@@ -319,9 +322,13 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix_mass_cancel_forgets_unrestated_orders](fix_mass_cancel_forgets_unrestated_orders.md): A reconnect dropped a confirmed FIX mass cancel
 - [fix_mass_cancel_of_unknown_symbol_succeeds](fix_mass_cancel_of_unknown_symbol_succeeds.md): A mass cancel of a mistyped symbol was confirmed
 - [fix_needs_temporary_directory](fix_needs_temporary_directory.md): The FIX adapter exited without a writable temporary directory
+- [fix_order_id_repeats_for_recreated_login](fix_order_id_repeats_for_recreated_login.md): A login that was created again after a restore repeated its OrderIDs
+- [fix_reports_expiry_as_canceled](fix_reports_expiry_as_canceled.md): While `day end` waited for an engine, FIX reported an expired order as Canceled
 - [fix_test_clients_race_test_requests](fix_test_clients_race_test_requests.md): Two FIX tests failed at times on a busy host
 - [flaky-snapshot-count](flaky-snapshot-count.md): a test counted background reconciliation as requests of the order path
+- [forbidden_limit_stops_trading](forbidden_limit_stops_trading.md): A firm's refused raise of its own limit stopped all trading during a large import
 - [forward-clock-step](forward-clock-step.md): a forward step of a FIX client's clock hid a wait across a day roll
+- [full_disk_start_disables_feed](full_disk_start_disables_feed.md): A replica that starts empty on a full disk rejoins without a feed
 - [full_feed_subscriber_loses_end_of_day](full_feed_subscriber_loses_end_of_day.md): without snapshots, a library dropped the rest of a day when the next one started
 - [full_ring_closes_sessions](full_ring_closes_sessions.md): One engine's full ring made busy gateways close all their sessions
 - [full_ring_resets_gateway_channels](full_ring_resets_gateway_channels.md): An engine with a full ring closed healthy gateways' channels
@@ -343,8 +350,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
+- [history-engine-id](history-engine-id.md): `kestrel verify` shifted by an engine id from the file
 - [history-omits-settings](history-omits-settings.md): `account history` omitted next-day balances and position limits
+- [holds-stall-a-session](holds-stall-a-session.md): one account's held orders stopped the other accounts of its session
 - [host_replacement_loses_archived_days](host_replacement_loses_archived_days.md): Replacing each host in turn loses the archived days
+- [https_delays_drop_copy](https_delays_drop_copy.md): With https admin URLs, idle drop copy sessions used all CPUs
 - [imbalance_has_wrong_reference_price](imbalance_has_wrong_reference_price.md): ITCH `I` gave paired shares at a reference price at which nothing paired
 - [import-controls](import-controls.md): an import dropped `killed`, `restricted_symbols` and `halted`
 - [import-index](import-index.md): an import gave an account another UserRefIdx than its file stated
@@ -354,6 +364,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [incomplete-standby-promoted](incomplete-standby-promoted.md): a promotion of a corrupt or unfinished copy lost confirmed actions, and exited with 0
 - [incomplete_close_reports_earlier_price](incomplete_close_reports_earlier_price.md): A close without an auction was reported with an earlier day's closing price
 - [indirect-undo](indirect-undo.md): a delayed `set-balance` or `set-firm` undoes a later action of another kind
+- [init_ignores_import_columns](init_ignores_import_columns.md): `cluster init` dropped the firm, mode and logins of an account file
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
 - [initiators-10](initiators-10.md): three FIX answers differed from the manual
 - [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
@@ -364,6 +375,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [initiators-7](initiators-7.md): a balance query during a day roll kept explicit order ids from restarting
 - [initiators-9](initiators-9.md): a client that polled once a second never logged in over rings
 - [instrument_add_selects_inactive_engine](instrument_add_selects_inactive_engine.md): `instrument add` refused valid symbols after `add-engine`
+- [instrument_import_lists_one_invalid_row](instrument_import_lists_one_invalid_row.md): a refused `instrument import` names only its first invalid row
 - [intact_standby_fails_verification](intact_standby_fails_verification.md): `journal summary --verify` calls an intact standby corrupt
 - [interrupt_corrupts_python_book](interrupt_corrupts_python_book.md): a KeyboardInterrupt in `poll_events` left a wrong book that was current
 - [interrupted_promotion_keeps_admin_token](interrupted_promotion_keeps_admin_token.md): An interrupted promotion leaves a cluster that accepts the old `admin_token`
@@ -398,10 +410,13 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [kill_behind_halt_corrupts_restatement](kill_behind_halt_corrupts_restatement.md): A kill behind a halted auction corrupted a paged restatement
 - [kill_behind_halt_executes_canceled_orders](kill_behind_halt_executes_canceled_orders.md): A kill behind a halted auction executed orders that a Mass Cancel had canceled
 - [kill_with_issue_time_is_refused](kill_with_issue_time_is_refused.md): A kill with an `issue_time` was refused
+- [killed_balance_waits_for_dead_engine](killed_balance_waits_for_dead_engine.md): After a break, a killed account's balance query waited for a dead engine
+- [lagging_journal_grows_sequencer_memory](lagging_journal_grows_sequencer_memory.md): A lagging trade journal grew the sequencer's memory without back-pressure or an alert
 - [lagging_replica_keeps_subscriber_stale](lagging_replica_keeps_subscriber_stale.md): A backup that was seconds behind kept its polling subscribers stale and current
 - [large_import_stops_audit_copies](large_import_stops_audit_copies.md): One large import stopped the copying of an audit file
 - [late-issue-time](late-issue-time.md): a reinstatement that read the clock late undid a later kill
 - [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
+- [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving
 - [latin1_client_order_id_is_corrupted](latin1_client_order_id_is_corrupted.md): The drop copy and the rebuild changed a ClOrdID that was no UTF-8
 - [leader-link-1](leader-link-1.md): An engine leader that received nothing cost 1.6 s of expired orders
 - [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
@@ -457,6 +472,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [logouts-5](logouts-5.md): the manual said that a Logout's silent close means that every request was applied
 - [logouts-6](logouts-6.md): a short pause across a day roll closes FIX and library sessions at the gateway
 - [long_client_order_id_loses_trades](long_client_order_id_loses_trades.md): An order with a ClOrdID of over 64 characters had no identity in the record
+- [lost_account_service_disks_block_trading](lost_account_service_disks_block_trading.md): With a trimmed journal, the loss of all of a shard's disks stopped its logins
 - [lost_transfer_without_its_row_applies_twice](lost_transfer_without_its_row_applies_twice.md): A firm's lost transfer applied twice if its audit row was absent
 - [markers-1](markers-1.md): step 6 of a new generation opened trading before it repeated lost withdrawals and controls
 - [markers-2](markers-2.md): root's backup failed while an admin node of the service user had a spool
@@ -472,12 +488,15 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [memory-1](memory-1.md): FIX integers were read modulo 2^32
 - [moved-balance-marker](moved-balance-marker.md): a moved account's balance answer preceded its restated orders
 - [moved_symbol_listed_twice](moved_symbol_listed_twice.md): `market prices` listed a moved symbol twice
+- [moves_break_archiving](moves_break_archiving.md): After 40,000 recorded moves, `orders archive` failed for good
+- [new_firm_reads_earlier_trades_from_balances](new_firm_reads_earlier_trades_from_balances.md): The new firm read the old firm's trades from earlier balances
 - [new_generation_changes_kill_owner](new_generation_changes_kill_owner.md): A new generation turns a firm's own kill into the venue's
 - [new_generation_drops_confirmed_call](new_generation_drops_confirmed_call.md): A call, uncross, day start or day end that waited for a lost engine never reaches its instruments
 - [new_generation_forgets_last_price](new_generation_forgets_last_price.md): A restore or a new generation forgets the last trade prices
 - [new_generation_forgets_refusals_after_read_error](new_generation_forgets_refusals_after_read_error.md): One failed read during `new-generation` dropped stored refusals
 - [new_generation_keeps_maximal_credit](new_generation_keeps_maximal_credit.md): A `set-mode` that waited for a lost engine leaves a maximal credit in the new generation
 - [new_generation_without_empty_engine](new_generation_without_empty_engine.md): `new-generation` installed a genesis that no node loaded
+- [new_operators_control_waits_for_import](new_operators_control_waits_for_import.md): A new operator's first control during a large import stopped nothing
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
 - [noisy-account](noisy-account.md): `bench --noisy-client` left requests unanswered
 - [obsolete-marker-tail](obsolete-marker-tail.md): An older marker's unacknowledged entries counted as a loss
@@ -504,6 +523,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [order-record-gap](order-record-gap.md): A full order record drops events, although the archive has room
 - [order_export_cursor_reads_other_firm](order_export_cursor_reads_other_firm.md): An edited export cursor showed another firm's orders
 - [order_export_has_raw_client_bytes](order_export_has_raw_client_bytes.md): a ClOrdID put invalid UTF-8 and control bytes into the CSV order export
+- [order_export_refuses_own_cursor](order_export_refuses_own_cursor.md): With 8 engines, an earlier day's order export failed after its first page
 - [order_id_repeats_after_rebuild](order_id_repeats_after_rebuild.md): A rebuilt adapter repeated the OrderID of a rejected order
 - [orders-1](orders-1.md): a Cancel waited out a gap or a login behind a held Replace, and its order executed
 - [orders-2](orders-2.md): a withdrawal made a held order that fitted get `insufficient_balance`
@@ -516,18 +536,22 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [overdue-3](overdue-3.md): the FIX adapter of 0.3.0 opened a newer database, and lost its queued reports
 - [overdue-4](overdue-4.md): a second FIX order waits for a slow reader of missed reports
 - [overtaken-login](overtaken-login.md): a delayed login that the gateway closed still sent its held orders
+- [packaged_manual_has_broken_links](packaged_manual_has_broken_links.md): the package's manual linked to files that it lacked
 - [paged_cancel_delays_other_kill](paged_cancel_delays_other_kill.md): One account's paged cancel delayed the confirmation of another account's kill by seconds
 - [password-key-change](password-key-change.md): a new `password_key` left a healthy cluster without a working login
 - [password_reset_deletes_fix_reports](password_reset_deletes_fix_reports.md): A password reset around a new generation deletes the same firm's FIX reports
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
+- [plain_client_gets_other_orders_execution](plain_client_gets_other_orders_execution.md): On the day of a new generation, a cursor login reused UserRefNums that had executed
 - [poll_runs_256_slices](poll_runs_256_slices.md): an import kept the sequencer in one poll for 307 ms
 - [polling_subscriber_never_current](polling_subscriber_never_current.md): a subscriber without live packets is almost never current on a busy feed
+- [polling_subscriber_stays_in_previous_day](polling_subscriber_stays_in_previous_day.md): A subscriber without live packets fell behind at documented poll rates
 - [position-later-cancel](position-later-cancel.md): a later Cancel admits a held order under a position limit
 - [position-limit-login-grows-with-day](position-limit-login-grows-with-day.md): a limited account's login reads its whole day
 - [position-limit-waits-for-stalled-disks](position-limit-waits-for-stalled-disks.md): a limited account's login waits for the sequencer's disks
 - [position-reject-waits-for-dead-engine](position-reject-waits-for-dead-engine.md): an order above its position limit waits for an unrelated engine
 - [position_limit_of_closed_account](position_limit_of_closed_account.md): A closed account took a position limit
 - [previous-day-reports-follow-day-start](previous-day-reports-follow-day-start.md): the previous day's reports follow `S`
+- [promotion_breaks_audit_record](promotion_breaks_audit_record.md): A promotion that salvaged an audit file left the audit record unreadable
 - [promotion_ends_log_at_read_error](promotion_ends_log_at_read_error.md): One failed read during a promotion voids confirmed actions
 - [promotion_links_corrupt_journal_file](promotion_links_corrupt_journal_file.md): A promotion loses trades that the standby's log has, and states no loss
 - [promotion_omits_lost_audit_records](promotion_omits_lost_audit_records.md): A promotion silently drops the audit records of confirmed actions
@@ -551,9 +575,13 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [rate-after-slow-grant](rate-after-slow-grant.md): a slow login refilled the rate limit's bucket twice
 - [read_error_at_start_deletes_log](read_error_at_start_deletes_log.md): One failed read at each replica's start deleted a group's log
 - [read_error_deletes_intact_feed_archive](read_error_deletes_intact_feed_archive.md): Two seconds of read errors made all replicas delete their feed archive
+- [read_error_empties_voided_executions](read_error_empties_voided_executions.md): One failed read makes `new-generation` list no voided execution
 - [read_error_forgets_trimmed_journal](read_error_forgets_trimmed_journal.md): A failed read at the start made the sequencer forget what it had trimmed
 - [read_errors_mark_intact_trades_lost](read_errors_mark_intact_trades_lost.md): Three seconds of read errors made all sequencer replicas overwrite intact trades
 - [rebuild_gives_trade_to_other_login](rebuild_gives_trade_to_other_login.md): A rebuild gave a Trade to the login that had entered the order, not the one that replaced it
+- [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
+- [reconnect_takes_bound_account](reconnect_takes_bound_account.md): in a new generation, a failover took an account that was bound to its login later
+- [record_on_small_disk](record_on_small_disk.md): A full order record grows past its quarter of the disk, and shows `on` while it drops files
 - [records-1](records-1.md): an old session took a newly bound account back from a later login
 - [records-10](records-10.md): `journal summary --verify` passed a journal without its oldest file
 - [records-11](records-11.md): `cluster restore` accepted a truncated or incomplete backup
@@ -569,7 +597,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-7](records-7.md): an import read `Upper band (%)` as a price
 - [records-8](records-8.md): a column that was commented out with `#` was applied
 - [records-9](records-9.md): the request id of an upload was cut at `=`
+- [recovering_backup_confirms_replaced_leader](recovering_backup_confirms_replaced_leader.md): A backup that had lost its disk confirmed a replaced leader
 - [recreated_interface_stops_multicast_feed](recreated_interface_stops_multicast_feed.md): The multicast feed stayed silent after its interface was recreated
+- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that were over a second apart never lengthened the leader timeout
 - [reduction-in-drop-copy](reduction-in-drop-copy.md): the drop copy and a rebuild disagree with a FIX session about a size reduction
 - [reduction-order-in-drop-copy](reduction-order-in-drop-copy.md): The reference said that the drop copy reports a reduction differently from its session
 - [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
@@ -593,13 +623,17 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [repeat_after_delisting_is_refused](repeat_after_delisting_is_refused.md): The repeat of a restriction was refused after a delisting
 - [repeat_by_another_operator_is_refused](repeat_by_another_operator_is_refused.md): The repeat of a pending action got `request_id_conflict`
 - [repeated-import-and-roll](repeated-import-and-roll.md): step 6 of a new generation omitted what an import and a day start need
+- [repeated_archive_after_add_engine](repeated_archive_after_add_engine.md): After `add-engine`, archiving an earlier day again makes later archived days "incomplete"
 - [repeated_daily_job_starts_call](repeated_daily_job_starts_call.md): the manual's daily jobs could not be repeated
 - [repeated_firm_kill_becomes_the_venues](repeated_firm_kill_becomes_the_venues.md): A firm cannot end its own kill once the venue has repeated it
+- [repeated_move_is_confirmed_early](repeated_move_is_confirmed_early.md): A repeated move was confirmed before the engines had the first
 - [repeated_uncross_has_later_result](repeated_uncross_has_later_result.md): A repeated `instrument uncross` returned a later auction's result
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
 - [replace-count](replace-count.md): `account show` counted an order twice during its Replace
 - [replace_after_auction_is_refused](replace_after_auction_is_refused.md): A Replace that fitted got `replace_not_allowed` if it raced the end of an auction
+- [replaced_hosts_lose_archive](replaced_hosts_lose_archive.md): A replaced host does not copy an archive that its live log covers
 - [replayed-login-order](replayed-login-order.md): `new-generation` granted a login that the sequencer had refused
+- [replica_stays_failed_after_read_error](replica_stays_failed_after_read_error.md): a running replica stayed `failed` after a transient read error of its log
 - [replicas-1](replicas-1.md): The log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): An empty group's markers marked the restored logs as damaged
 - [replicas-4](replicas-4.md): A start without the data directory destroyed a crashed replica's marker
@@ -617,6 +651,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-7](replication-7.md): A slow disk at replica 0 caused elections without end
 - [replication-8](replication-8.md): One wrong clock reached timestamps
 - [report-after-gap](report-after-gap.md): after a missed break, the next login repeats an execution and omits the break
+- [request-id-is-secret](request-id-is-secret.md): The repeat of a request id returns its password or token
 - [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [reruns-2](reruns-2.md): a backup could not repair a second corrupt block of one journal file
 - [reruns-3](reruns-3.md): `journal summary --verify` failed after the repair of an open journal file
@@ -632,6 +667,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [resends-8](resends-8.md): one order in flight at the open disabled the libraries' next resume
 - [resends-9](resends-9.md): an exception inside a poll discarded reports and corrupted the execution cursor
 - [restart_after_failed_sync_deletes_log](restart_after_failed_sync_deletes_log.md): A restart after a failed sync deleted an engine's acknowledged orders
+- [restart_forgets_last_trade](restart_forgets_last_trade.md): After a restart, `market prices` had no last trade
+- [restarted_leader_ignores_cancels](restarted_leader_ignores_cancels.md): Without a sequencer quorum, a restarted engine leader ignored cancels
 - [restore-retired-token](restore-retired-token.md): a restore brings back an `admin_token` that was retired after the backup
 - [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
 - [restore_lacks_tls_certificate](restore_lacks_tls_certificate.md): A backup omits the TLS certificate and key
@@ -658,6 +695,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [risk-6](risk-6.md): a withdrawal after a confirmed `cancel-orders` or `day end` got `insufficient_balance`
 - [risk-8](risk-8.md): an order that raced a kill got `stale_epoch`
 - [risk-9](risk-9.md): after a day roll, orders for a moved account got no reply
+- [rollback_loses_overflow](rollback_loses_overflow.md): A rollback before the activation lost the oldest order record
 - [rolls-2](rolls-2.md): a batching FIX client got `stale_order` for every order of the new day
 - [rolls-3](rolls-3.md): a FIX order that waited in a tunnel entered the next day
 - [rolls-4](rolls-4.md): repeating a silent FIX client's reports blocked every other session
@@ -678,7 +716,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [runbook-9](runbook-9.md): `reload` exited with 0 and left a moved service running
 - [scrub_destroys_only_copy](scrub_destroys_only_copy.md): The standby's scrub replaces the only intact copy of trades after a failed read
 - [second_kill_crashes_engine_in_restatement](second_kill_crashes_engine_in_restatement.md): Two kills around a login during a halted auction crashed every replica of the engine
+- [second_restore_gives_archive_to_other_firm](second_restore_gives_archive_to_other_firm.md): After two restores, a firm read another firm's archived orders
 - [security_status_delays_fix_reports](security_status_delays_fix_reports.md): SecurityStatus delayed every FIX report by 9 s
+- [seed-153810](seed-153810.md): a link that broke just after a slow period was relayed late
 - [self_trade_starts_volatility_call](self_trade_starts_volatility_call.md): An order whose only match was forbidden started a volatility call
 - [set_balance_counts_fill_twice](set_balance_counts_fill_twice.md): `set-balance` counts an order twice in the firm's credit
 - [set_firm_reads_every_login](set_firm_reads_every_login.md): `account set-firm` stalled all sequencer replicas for 270 ms at a million logins
@@ -747,6 +787,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [tools-6](tools-6.md): a cut-off gateway kept its sessions, because it never asked an added gateway
 - [tools-9](tools-9.md): `new-generation` reported a deposed leader's uncommitted events as surviving
 - [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
+- [top_omits_account_while_other_engine_is_down](top_omits_account_while_other_engine_is_down.md): While an engine was down, `account top` omitted the accounts nearest their limit
 - [totals-1](totals-1.md): the FIX adapter failed over between two heartbeats, and canceled an idle client's orders
 - [trades-after-close](trades-after-close.md): trades followed the sequence of `day end` or of a kill
 - [trimmed-journal](trimmed-journal.md): `journal log` printed nothing for an open order
@@ -760,6 +801,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [unordered-cells-and-bindings](unordered-cells-and-bindings.md): a delayed action undid an import's unchanged cell, a binding or an unbinding
 - [unreachable_destination_starves_feed](unreachable_destination_starves_feed.md): One unicast destination that was off cost every subscriber 38% of the live feed
 - [upgrade-edit-order](upgrade-edit-order.md): The upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
+- [upgrade_forgets_last_price](upgrade_forgets_last_price.md): The upgrade from 0.3.1 forgets the last trade prices
 - [upgrades-1](upgrades-1.md): a stopped cluster that had lost a host had no documented way to start
 - [upgrades-10](upgrades-10.md): `new-generation --genesis` installed another cluster's genesis
 - [upgrades-12](upgrades-12.md): with a short timeout, a pending kill did not name the engine
@@ -771,6 +813,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [upgrades-7](upgrades-7.md): a corrupt audit line of an earlier release was listed as valid
 - [upgrades-8](upgrades-8.md): `cluster restart` could not apply a new admin token
 - [upgrades-9](upgrades-9.md): a refused export named a void sequence, and left a file that blocked the next one
+- [venue_retry_without_row_applies_twice](venue_retry_without_row_applies_twice.md): The venue's retry of a firm's lost transfer applied twice at a node without its audit row
 - [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
@@ -784,6 +827,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [views-1](views-1.md): a grant's age revived an order whose login was dated too late
 - [views-3](views-3.md): an order that waited in a running gateway's accept queue went live after it was declared dead
 - [voided_execution_is_reported_complete](voided_execution_is_reported_complete.md): A client kept the executions that a restore had voided, without a notice
+- [voided_move_hides_archived_orders](voided_move_hides_archived_orders.md): After a restore had voided a move, the new firm's archived orders were in no firm's export
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
 - [withdrawal_applies_after_account_left_firm](withdrawal_applies_after_account_left_firm.md): A firm's operator withdrew from an account that had left the firm
