@@ -10,6 +10,10 @@ Cause: A gateway took a login that followed the owner's for a takeover that the 
 
 Fix: `+login_sequence` also lists the indexes of that login's grants. A reconnect leaves any other account with its owner, unless that is its own run. Both libraries send the list, and so the FIX adapter does.
 
-Test: `test_reconnect_in_a_new_generation_leaves_an_account_bound_later` and `test_fix_failover_in_a_new_generation_leaves_an_account_bound_later`.
+A twin: the adapter's login that [pursues cancels after a crash](fix-stop-drops-cancels.md) named no sequence, and so took a later client's account in a new generation. The saved login now has that sequence,
+but not the list, so an account that was bound later is not protected from that one login.
+
+Test: `test_reconnect_in_a_new_generation_leaves_an_account_bound_later`, `test_fix_failover_in_a_new_generation_leaves_an_account_bound_later`,
+`test_cancel_after_a_crash_takes_no_account_in_a_new_generation` and `NumberedLoginTest.LoginSequenceCoversOnlyTheListedIndexes`.
 
 Cost: Up to 4 bytes of a reconnect for each account.

@@ -12,6 +12,7 @@ namespace kestrel::fix {
 struct SavedLogin {
   std::uint64_t run = 0;
   std::uint64_t login_number = 0;
+  std::optional<Sequence> login_sequence;
   Password password{};
   std::array<std::uint8_t, 6> padding{};
 };

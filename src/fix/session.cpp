@@ -19,13 +19,14 @@ Session::Session(AdapterContext& context, const std::string& username, const Sav
     : Session{context,
               {username, std::string{trim_text(login.password)}},
               login.run,
-              login.login_number + kMaxUnsavedLoginCount} {
+              login.login_number + kMaxUnsavedLoginCount,
+              login.login_sequence} {
   has_connection_ended_ = true;
   update_saved_login();
 }
 
 Session::Session(AdapterContext& context, const LogonCredentials& credentials, std::uint64_t run,
-                 std::uint64_t last_login_number)
+                 std::uint64_t last_login_number, std::optional<Sequence> last_login_sequence)
     : credentials_{credentials},
       context_{context, credentials.username, client_, engine_},
       socket_{context.runtime.create_gateway_socket()},
@@ -38,7 +39,8 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials, s
                .max_output_delay = Duration::max(),
                .reports_trading_status = context.reports_security_status,
                .uses_all_accounts = true,
-               .last_login_number = last_login_number},
+               .last_login_number = last_login_number,
+               .last_login_sequence = last_login_sequence},
               *this,
               accounts_,
               this} {}
@@ -111,6 +113,7 @@ void Session::update_saved_login() {
   }
   save_time_ = adapter.now.monotonic;
   const SavedLogin login{client_.get_run(), client_.get_login_number(),
+                         client_.get_login_sequence(),
                          pad_text<Password>(credentials_.password).value()};
   if (const Result<> result = adapter.keyring->save_login(get_username(), login); !result) {
     spdlog::warn("after a crash, the cancels of {} would wait for its next logon: {}",

@@ -1,12 +1,13 @@
 """Tests what both client libraries do when another client has had their account."""
 
 import contextlib
+import signal
 
 import pytest
 
 from kestrel_client import Executed, Modified, StopReason
 from kestrel_client.messages import ModifyOrder
-from support.fix import log_on, make_order
+from support.fix import log_on, make_cancel, make_order
 from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.scripted_client import CppClient, PythonClient
@@ -288,3 +289,26 @@ def test_fix_failover_in_a_new_generation_leaves_an_account_bound_later(fix_adap
         start_new_generation(cluster)
         wait_until(is_order_accepted, "the adapter's failover")
         assert skip_system_events(owner).startswith("ready")
+
+
+def test_cancel_after_a_crash_takes_no_account_in_a_new_generation(fix_adapter):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    for gateway in reversed(cluster.gateways):  # The adapter's is last: no failover.
+        gateway.kill()
+    connection.send_message(make_cancel("b", "a"))
+    connection.log_out()
+    fix_adapter.stop_process()
+    cluster.start_nodes()
+    owner = PythonClient(cluster.gateway_addresses, *get_credentials(cluster, 1), 1)
+    with contextlib.closing(owner):
+        while not owner.run_command("next_event").startswith("ready"):
+            pass
+        cluster.run_command("down")
+        start_new_generation(cluster)
+        fix_adapter.start_process()
+        assert fix_adapter.stop_process(signal.SIGTERM) == 0  # Waits for the pursuit's login.
+        while not (event := owner.run_command("next_event")).startswith(("ready", "stopped")):
+            pass
+        assert event.startswith("ready")

@@ -44,6 +44,8 @@ struct ClientSessionConfig {
   /// If not 0, this object replaces one with the same `run` that has ended, and whose logins had no
   /// higher number. Its first login then takes no account from another client.
   std::uint64_t last_login_number = 0;
+  /// That object's get_login_sequence, without which this holds only within one generation.
+  std::optional<Sequence> last_login_sequence{};
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The
@@ -136,6 +138,7 @@ class ClientSession {
   [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] std::uint64_t get_run() const { return config_.run; }
   [[nodiscard]] std::uint64_t get_login_number() const { return login_number_; }
+  [[nodiscard]] std::optional<Sequence> get_login_sequence() const { return login_sequence_; }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }
   [[nodiscard]] OrderId get_next_order_id(std::uint8_t account_index) const {
@@ -249,7 +252,8 @@ class ClientSession {
       config_.last_login_number;            // Of the newest login that was not a resume.
   std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
   std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
-  std::optional<Sequence> login_sequence_;                // Of the newest session's grants.
+  /// Of the newest session's grants.
+  std::optional<Sequence> login_sequence_ = config_.last_login_sequence;
   /// The accounts, used or not, that another client has taken since the last takeover. A reconnect
   /// excludes them, because the sequencer of a new generation does not know that client's login.
   std::set<std::size_t> moved_indexes_;

@@ -139,8 +139,11 @@ void ClientSession::open_connection(MonotonicTime now) {
         fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
   }
   if (!can_resume_session() && !is_takeover_pending_ && login_sequence_) {
-    writer_.append_debug(fmt::format("{},{}", soup::encode_login_sequence(*login_sequence_),
-                                     fmt::join(session_grant_indexes_, ",")));
+    std::string text = soup::encode_login_sequence(*login_sequence_);
+    for (const std::size_t index : session_grant_indexes_) {
+      text += fmt::format(",{}", index);
+    }
+    writer_.append_debug(text);
   }
   transport_.connect(gateway_index_);
 }
