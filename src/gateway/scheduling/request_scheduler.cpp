@@ -39,7 +39,7 @@ bool RequestScheduler::hold_request(const ClientRequest& request) {
   index_held_request(holds_.push_request({request, context_.now.monotonic, position}));
   orders_.get_client().sink->pending_counts.add_held_request();
   context_.metrics.hold_count.add();
-  return is_full();
+  return holds_.is_full();
 }
 
 bool RequestScheduler::try_skip_hold(const ClientRequest& request, RequestPosition position) {
@@ -182,17 +182,11 @@ void RequestScheduler::expire_blocking_requests() {
   holds_.mark_blocked_reductions_overdue();
 }
 
-bool RequestScheduler::is_full() const {
-  const PendingCounts& counts = orders_.get_client().sink->pending_counts;
-  return holds_.is_full() || RequestWindow::is_hold_share_exceeded(
-                                 counts, holds_.get_requests().size(), context_.now.monotonic);
-}
-
 RejectReason RequestScheduler::select_expiry_reason() const {
   if (context_.stream.get_gap_start_time()) {
     return RejectReason::kStreamGap;
   }
-  return is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
+  return holds_.is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
 }
 
 std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
@@ -208,7 +202,8 @@ std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
   } else if (reason == HoldReason::kStreamGap) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
   }
-  if (context_.now.monotonic < deadline && !is_full() && !find_expired_blocking_time(reason)) {
+  if (context_.now.monotonic < deadline && !holds_.is_full() &&
+      !find_expired_blocking_time(reason)) {
     return std::nullopt;
   }
   return reason == HoldReason::kKillCheck ? RejectReason::kAccountKilled : select_expiry_reason();

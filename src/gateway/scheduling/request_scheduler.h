@@ -62,7 +62,6 @@ class RequestScheduler {
   [[nodiscard]] std::optional<MonotonicTime> find_expired_blocking_time(HoldReason reason);
   /// Lets the blocked reductions proceed. The other held requests continue to wait.
   void expire_blocking_requests();
-  [[nodiscard]] bool is_full() const;
   [[nodiscard]] RejectReason select_expiry_reason() const;
   /// Returns the reason with which to reject the oldest held request now, if any.
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason);

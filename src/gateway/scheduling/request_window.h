@@ -48,28 +48,11 @@ class RequestWindow {
   /// faster than its releases return. Holds that do not advance must not delay its cancels.
   [[nodiscard]] static bool is_hold_window_exceeded(const PendingCounts& counts,
                                                     MonotonicTime now) {
-    return counts.held_count >
-               (has_bystanders(counts, now) ? kMaxSharedHeldCount : kMaxHeldCount) &&
-           now - counts.hold_progress_time < kStallTimeout;
-  }
-
-  /// Returns whether an account with `held_count` held requests has to lose its oldest. A pause of
-  /// its session would stop the other accounts too.
-  [[nodiscard]] static bool is_hold_share_exceeded(const PendingCounts& counts,
-                                                   std::size_t held_count, MonotonicTime now) {
-    return held_count > kMaxHoldShare && has_bystanders(counts, now) &&
-           now - counts.hold_progress_time < kStallTimeout;
+    return counts.held_count > kMaxHeldCount && now - counts.hold_progress_time < kStallTimeout;
   }
 
  private:
   static constexpr std::uint32_t kMaxHeldCount = 1024;
-  static constexpr std::uint32_t kMaxHoldShare = 4096;
-  static constexpr std::uint32_t kMaxSharedHeldCount = 4 * kMaxHoldShare;
-  static constexpr Duration kBystanderTimeout = 1s;
-
-  [[nodiscard]] static bool has_bystanders(const PendingCounts& counts, MonotonicTime now) {
-    return now < counts.bystander_time + kBystanderTimeout;
-  }
 
   std::size_t sample_distance_ = 0;  // The answers through that of the timed request.
   MonotonicTime sample_start_time_;

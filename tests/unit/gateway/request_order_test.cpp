@@ -182,16 +182,14 @@ class HeldReplaceTest : public RequestOrderTest {
 /// Expected to fail: cancel-behind-replace in journal/bugs.
 TEST_F(HeldReplaceTest, KnownBugCancelsOfBothOrdersDoNotWaitForIt) {
   TestClient client = hold_replace();
-  client.send_requests(make_cancel(3), make_cancel(1));
-  const Packets packets = client.receive_packets(60ms);
+  const Packets packets = client.execute_requests(make_cancel(3), make_cancel(1));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, Contains(StartsWith("canceled"))), "Actual: {}");
 }
 
 /// Expected to fail: cancel-behind-replace in journal/bugs.
 TEST_F(HeldReplaceTest, KnownBugMassCancelDoesNotWaitForIt) {
   TestClient client = hold_replace();
-  client.send_requests(make_mass_cancel(4));
-  const Packets packets = client.receive_packets(60ms);
+  const Packets packets = client.execute_requests(make_mass_cancel(4));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, Contains(StartsWith("canceled"))), "Actual: {}");
 }
 
