@@ -32,7 +32,12 @@ void AccountChecker::on_stream_event(const StreamEvent& event) {
   } else {
     on_limit_event(event);
     if (event.type == EventType::kTradeBroken) {
-      break_check_.on_event(state_, event.get_body<TradeBreak>());
+      const auto execution = event.get_body<TradeBreak>();
+      break_check_.on_event(state_, execution);
+      if (state_.replay.has_net_mode(event.sequence, event.sequence) ||
+          limit_check_.has_had_position_limit()) {
+        restatement_check_.allow_break_cancel(!is_buy(execution.side));
+      }
     }
     restatement_check_.on_control_event(event);
     exposure_check_.resolve_excesses(state_);

@@ -30,6 +30,8 @@ class LimitCheck {
     return account.has_had_limits || account.shard.limits.has_had_limits();
   }
 
+  [[nodiscard]] bool has_had_position_limit() const { return !position_limits_.empty(); }
+
   /// All of the day's trades are yet to be read.
   void start_without_positions() { positions_.start_day({}); }
   void on_trade_report(const StreamEvent& event) { positions_.on_execution(event); }

@@ -14,7 +14,9 @@ enum class EngineRecordType : std::uint8_t {
   kExpiredOrder,
   kOrderBeforeControl,
   kOrderOutsideBand,
-  kCommand,  // A band or a mass cancel of the risk desk. `epoch` holds its stream sequence.
+  /// A band or a mass cancel of the risk desk. `epoch` holds its stream sequence. A trade break's
+  /// cancel instead has an `account_id`, and a `quantity` of 1 for buys or 0 for sells.
+  kCommand,
   kRemoval,  // The engine leaves the account's set. No epoch through `epoch` has an owner there.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "wire/break_context.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 #include "wire/superseded_messages.h"
@@ -68,6 +69,11 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
                                             event.type == EventType::kMassCancelOrdered))) {
         return EngineRecord{EngineRecordType::kCommand, engine_id, kNoGateway, kNoAccount,
                             Epoch{to_underlying(event.sequence)}};
+      }
+      if (event.type == EventType::kMassCancelOrdered) {
+        EngineRecord record{EngineRecordType::kCommand, engine_id, kNoGateway, event.account_id};
+        record.quantity = event.get_body<BreakCancel>().is_buy ? 1 : 0;
+        return record;
       }
       if (event.type == EventType::kEngineSetChanged) {
         const auto change = event.get_body<EngineSetChange>();

@@ -63,8 +63,14 @@ void RestatementCheck::update_log_position(const AccountState& account, OrderId 
 }
 
 bool RestatementCheck::may_precede_cancel(const AccountState& account, const MissingOrder& order) {
+  const CommandHistory& commands = account.shard.commands;
+  const bool may_precede_break_cancel =
+      order.may_have_break_cancel &&
+      (!order.is_logged || !account.shard.has_engine_logs() ||
+       commands.has_later_break_cancel(order.command_index, account.id, is_buy(order.side)));
   return order.restated_quantity == 0 &&
-         order.cancel_sequence > account.shard.commands.get_sequence(order.command_index);
+         (may_precede_break_cancel ||
+          order.cancel_sequence > commands.get_sequence(order.command_index));
 }
 
 void RestatementCheck::on_unapplied_execution(const Execution& execution) {
@@ -85,7 +91,6 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
       kill_end_sequence_ = event.sequence;
       break;
     case EventType::kMassCancelOrdered:
-    case EventType::kTradeBroken:
       mass_cancel_sequence_ = event.sequence;
       break;
     case EventType::kLimitsChanged:
@@ -93,6 +98,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
           event.get_body<AccountLimits>().self_trade_prevention != SelfTradePrevention::kOff;
       break;
     case EventType::kBreakOrdered:
+    case EventType::kTradeBroken:
     case EventType::kTradeReport:
     case EventType::kEpochGranted:
     case EventType::kAccountCreated:
@@ -136,6 +142,7 @@ void RestatementCheck::check_missing_orders(const AccountState& account, OrderId
     order.cancel_sequence =
         std::max({mass_cancel_sequence_, shard.halt_cancel_sequence,
                   shard.bands.find_cancel_sequence(order.symbol_hash, order.side, order.price)});
+    order.may_have_break_cancel = may_have_break_cancel_[is_buy(order.side)];
     const bool may_be_canceled =
         has_automatic_cancels_ || shard.has_new_cancel_on_disconnect ||
         order.send_sequence < std::max({kill_end_sequence_, shard.firm_kill_end_sequence,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -14,6 +15,8 @@ namespace kestrel::history {
 class RestatementCheck {
  public:
   void allow_automatic_cancels() { has_automatic_cancels_ = true; }
+  /// A trade break may have put the account's buys, or its sells, above a limit.
+  void allow_break_cancel(bool is_buy) { may_have_break_cancel_[is_buy] = true; }
 
   void on_ack(const AccountState& account, OrderId order_id, std::uint64_t order_reference);
 
@@ -56,6 +59,7 @@ class RestatementCheck {
     bool is_logged = false;
     CommandIndex command_index{};  // As in Order.
     Sequence cancel_sequence{};    // Of the last band or mass cancel that applies to its terms.
+    bool may_have_break_cancel = false;
     bool is_cancel_excluded = false;
   };
 
@@ -77,6 +81,8 @@ class RestatementCheck {
   std::vector<MissingOrder> missing_orders_;
   EngineVector<OrderId> last_acked_ids_;
   bool has_automatic_cancels_ = false;
+  std::array<bool, 2> may_have_break_cancel_{};  // For sells, and for buys.
+
   Sequence kill_end_sequence_{};     // An order sent before it may have been canceled by a kill.
   Sequence mass_cancel_sequence_{};  // Of the risk desk's latest.
   std::map<MassCancelFilter, RequestIndex> mass_cancel_indexes_;  // The latest of each filter.

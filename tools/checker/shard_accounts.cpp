@@ -166,10 +166,12 @@ void ShardAccounts::apply_engine_records(std::span<const EngineRecord> records) 
   };
   const auto apply_record = [&](std::size_t index) {
     const EngineRecord& record = records[index];
-    if (record.type == EngineRecordType::kCommand) {
+    if (record.type != EngineRecordType::kCommand) {
+      hints_[index].account->on_engine_record(record);
+    } else if (record.account_id == kNoAccount) {
       state_.commands.add_command(record.engine_id, Sequence{to_underlying(record.epoch)});
     } else {
-      hints_[index].account->on_engine_record(record);
+      state_.commands.add_break_cancel(record.engine_id, record.account_id, record.quantity != 0);
     }
   };
   run_stages(

@@ -1,4 +1,5 @@
 #include "scenario.h"
+#include "wire/break_context.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel::history {
@@ -28,6 +29,25 @@ class BreakScenario : public Scenario {
     }
   }
 
+  void log_break_cancel(std::uint8_t engine_index, bool is_buy) {
+    log_command(engine_index, make_event(EventType::kMassCancelOrdered, kAccount,
+                                         BreakCancel{.is_buy = is_buy, .sequence = sequence_}));
+  }
+
+  /// Accepts a buy last, since a sell with its engine's last ack may have ended on arrival.
+  void accept_sell_and_buy(std::uint32_t sell_id, std::uint8_t engine_index = 0) {
+    accept_order(sell_id, {.side = Side::kSell, .engine_index = engine_index});
+    accept_order(sell_id + 1, {.engine_index = engine_index});
+  }
+
+  void restate_orders(std::initializer_list<std::uint32_t> ids) {
+    start_session();
+    for (const std::uint32_t id : ids) {
+      restate_order(id, 1);
+    }
+    end_restatement();
+  }
+
   void receive_break(Quantity quantity = 2) {
     feed_message(ouch::BrokenTrade{.order_id = OrderId{1},
                                    .match_number = MatchNumber{1},
@@ -44,6 +64,40 @@ TEST_P(BreakScenario, BreakReturnsTheCredit) {
   accept_order(2, {10, 100});
   receive_balance(kBalance, 1'000, 0);
   expect_findings({});
+}
+
+TEST_P(BreakScenario, BreakExplainsNoMissingOrderOfAGrossAccountWithoutALimit) {
+  accept_sell_and_buy(2);
+  publish_break();
+  receive_break();
+  log_break_cancel(0, false);
+  restate_orders({3});
+  expect_findings({{Promise::kDurableAck, "order 2"}});
+}
+
+TEST_P(BreakScenario, BreakExplainsOnlyTheOppositeSideOfANetAccount) {
+  publish_event(make_event(EventType::kExposureModeSet, kAccount, ExposureMode::kNet));
+  accept_sell_and_buy(2);
+  publish_break();
+  receive_break();
+  log_break_cancel(0, false);
+  log_break_cancel(0, true);
+  restate_orders({});
+  expect_findings({{Promise::kDurableAck, "order 3"}});
+}
+
+TEST_P(BreakScenario, BreakExplainsOnlyOrdersThatTheirEngineLoggedBeforeItsCancel) {
+  publish_event(make_event(EventType::kPositionLimitSet, kNoAccount,
+                           PositionLimit{.account_id = kAccount, .max_short = 100}));
+  publish_break();
+  receive_break();
+  log_command(0, publish_band(*pad_text<Symbol>("OTHER"), 1, 2));
+  accept_sell_and_buy(2);
+  accept_sell_and_buy(4, 1);
+  log_break_cancel(0, false);
+  accept_sell_and_buy(6);
+  restate_orders({3, 5, 7});
+  expect_findings({{Promise::kDurableAck, "order 4"}, {Promise::kDurableAck, "order 6"}});
 }
 
 TEST_P(BreakScenario, AnswerThatIgnoresABreakIsCaught) {
