@@ -16,8 +16,8 @@ waits for no read. Now the sequencer's leader decides, by its own state and with
 operator is not revoked and, for a firm, owns the subject. An announcement is a request of the same form that changes nothing, so one rule covers both.
 
 Test: `OperatorTest.OnlyAControlThatItsOperatorMayIssueIsUrgent`, `test_only_a_permitted_control_is_urgent`, and
-`test_queries_and_refused_controls_during_an_import_refuse_no_order`, which trades beside two imports of 190,000 rows. An overloaded host
-gives `stream_gap` without any request, so that test requires that the leader has counted no urgent message.
+`test_queries_and_refused_controls_during_an_import_refuse_no_order`, which trades beside two imports of 190,000 rows. It permits no refusal and no urgent
+message. Its `silence_timeout` is 30 s, since an overloaded host exceeds the default. The leader's stop of trading does not depend on that setting.
 With a firm's refused kills beside three such imports, 14 of 57 orders were rejected before the fix, and 0 of 77 after it.
 
 Cost: If a read barrier takes over 100 ms, `action time` accepts a token by the admin node's last copy of the operators. A token that was revoked

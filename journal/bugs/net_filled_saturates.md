@@ -12,5 +12,6 @@ Fix: For a saturated ledger, the admin node adds up the account's day from the t
 A firm's sums have 128 bits. A wider ledger would change its files and the order path, a higher maximum would only move the bug, and a limit on the turnover would refuse orders that fit.
 
 Test: tests/cluster/test_saturated_sums.py, with a sum beyond 64 bits, a break, and a sequence of the previous day.
+Its `test_filled_is_exact_in_ouch` is expected to fail.
 
 Cost: Each query of such an account reads its day, and for an earlier day its whole history. If retention has removed that, `filled` is null.

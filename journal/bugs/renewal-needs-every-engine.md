@@ -17,6 +17,6 @@ instruments and sides need no position. The other orders, balance queries of a n
 The remaining design is a request for one engine's counters under the current epoch, since a position concerns one engine. It needs a new engine message, and was not built.
 Deriving the counters from the responses was dropped: the gateway cannot tell which breaks and executions on the stream they include without a count for each engine on the order path.
 
-Test: `BreakTest`, `FirstCounterTest`, and `BREAK_NET` in models/credit.pml. `FirstLimitTest.KnownBugLimitedOrderNeedsNoOtherEngine` shows the rest.
+Test: `BreakTest`, `FirstCounterTest`, and `BREAK_NET` in models/credit.pml. `FirstLimitTest.KnownBugLimitedOrderNeedsNoOtherEngine` and `FirstNetModeTest.KnownBugOrderThatFitsOnlyByNettingNeedsNoOtherEngine` show the rest.
 
 Cost: 8 bytes for each engine and logged-in account. A break no longer holds the account's orders. The other two actions take one more round trip.

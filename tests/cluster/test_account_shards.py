@@ -70,7 +70,7 @@ def test_split_from_two_services_to_eight_keeps_every_ledger(trimmed_cluster):
 def test_services_that_both_lose_their_disks_recover_from_a_trimmed_journal(trimmed_cluster):
     for node in trimmed_cluster.get_nodes("account-service"):
         shutil.rmtree(node.data_directory)
-    trimmed_cluster.start_nodes()
+    trimmed_cluster.start_nodes(timeout=10)
     check_accounts_trade(trimmed_cluster)
 
 

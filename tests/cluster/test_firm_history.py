@@ -156,8 +156,9 @@ def test_exports_agree_on_each_trade_of_a_busy_account(cluster, desk, viewers):
     numbers = []
     for viewer in viewers.values():
         own_numbers = sorted(row["match_number"] for row in viewer.export_trades())
-        assert own_numbers == sorted(row["match_number"]
-                                     for row in viewer.export_orders("--allow-gaps")
+        order_rows = viewer.export_orders("--allow-gaps")
+        assert "gap" not in {row["event"] for row in order_rows}
+        assert own_numbers == sorted(row["match_number"] for row in order_rows
                                      if row["event"] == "executed")
         numbers += own_numbers
     assert sorted(numbers) == sorted(row["match_number"]

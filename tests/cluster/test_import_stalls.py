@@ -61,19 +61,26 @@ def test_only_a_permitted_control_is_urgent(start_exchange):
     assert count_urgent_messages(cluster) == previous_count
 
     # A kill waits for no read. Any other control is announced, and is then urgent itself.
-    for command, message_count in [
-        ("account set-limits {account_id} --max-open-orders 1", 2), ("firm suspend {firm}", 2),
-        ("account set-position-limit {account_id} --max-long 1", 2),
-        ("login update U{account_id:05} --enabled false", 2), ("account kill {account_id}", 1),
-        ("firm kill {firm}", 1),
+    for command, values, message_count in [
+        ("account set-limits {account_id} --max-open-orders 1",
+         {"account_id": 2, "max_open_orders": 1}, 2),
+        ("firm suspend {firm}", {"name": "NORTH"}, 2),
+        ("account set-position-limit {account_id} --max-long 1",
+         {"account_id": 2, "max_long": 1}, 2),
+        ("login update U{account_id:05} --enabled false",
+         {"username": "U00002", "enabled": False}, 2),
+        ("account kill {account_id}", {"account_id": 2}, 1),
+        ("firm kill {firm}", {"name": "NORTH"}, 1),
     ]:
         previous_count = count_urgent_messages(cluster)
         operator.run_command(command.format(account_id=1, firm="default"), expected_exit_code=1)
         operator.run_command(command.format(account_id=9999, firm="NONE"), expected_exit_code=1)
         assert count_urgent_messages(cluster) == previous_count, command
-        operator.run_command(command.format(account_id=2, firm="NORTH"))
-        # A slow command is also sent to another admin node, or again.
-        assert count_urgent_messages(cluster) >= previous_count + message_count, command
+        # One HTTP request has an exact count. The command line repeats a request that is slow.
+        status, reply = post_action(cluster.nodes["admin-0"], " ".join(command.split()[:2]), values,
+                                    operator.token)
+        assert status == 200, reply
+        assert count_urgent_messages(cluster) == previous_count + message_count, command
 
 
 def test_new_operators_control_needs_no_read_barrier(start_exchange):
@@ -90,7 +97,9 @@ def test_new_operators_control_needs_no_read_barrier(start_exchange):
 
 
 def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
-    cluster = start_exchange("gateway.gap_timeout=200ms")
+    # An overloaded host can leave the stream silent or unconfirmed for the default silence_timeout.
+    # The leader reports a stop of trading explicitly, which opens a gap at any silence_timeout.
+    cluster = start_exchange("gateway.gap_timeout=200ms", "stream.silence_timeout=30s")
     desk = RiskDesk(cluster)
     viewer = desk.create_operator("vera", "viewer", "default")
     operator = create_firm_operator(desk)
@@ -116,8 +125,7 @@ def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exc
         for caller in callers:
             caller.result()
     assert count_urgent_messages(cluster) == 0
-    # An overloaded host delays commits or confirmations, which stops trading without any request.
-    assert reject_reasons - {RejectReason.STREAM_GAP} == {None}
+    assert reject_reasons == {None}
 
 
 @pytest.mark.parametrize("command, expected_reason", [

@@ -76,8 +76,14 @@ def test_failed_listing_at_a_sequencers_start_is_no_crash(cluster):
         wait_until(lambda: not has_started(), "the replica to end")
 
 
+@pytest.mark.parametrize("system_call, path", [
+    ("openat", "replica.state"),
+    pytest.param("getdents64", ".", marks=pytest.mark.xfail(
+        reason="start_exits_after_failed_listing: opening the disk does not wait",
+        strict=True, raises=pytest.fail.Exception))])
 @pytest.mark.parametrize("name", ["sequencer-1", "engine-0-1"])
-def test_start_waits_until_the_replica_state_is_readable(cluster, name, tmp_path):
+def test_start_waits_until_the_replica_state_is_readable(cluster, name, system_call, path,
+                                                         tmp_path):
     node = cluster.nodes[name]
     cluster.run_command("down", name)
 
@@ -87,14 +93,19 @@ def test_start_waits_until_the_replica_state_is_readable(cluster, name, tmp_path
 
     log_path = tmp_path / "replica.log"
     with log_path.open("w") as log, subprocess.Popen(
-            [*build_strace_command("openat", [node.data_directory / "replica.state"], "1..6"),
+            [*build_strace_command(system_call, [node.data_directory / path], "1..6"),
              KESTREL, name.split("-")[0], "--config", cluster.config_path, "--node", name],
             stdout=log, stderr=log, start_new_session=True) as process:
         try:
-            wait_until(lambda: fetch_state() in ["backup", "leader", "failed"], "the start to end")
+            wait_until(lambda: process.poll() is not None
+                       or fetch_state() in ["backup", "leader", "failed"], "the start to end")
+            if process.poll() == 1 and "cannot list" in log_path.read_text():
+                pytest.fail("the process exits after a failed listing")
+            assert process.poll() is None, log_path.read_text()
             assert fetch_state() != "failed"
         finally:
-            os.killpg(process.pid, signal.SIGKILL)
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
     assert "waiting until the data directory is readable" in log_path.read_text()
 
 

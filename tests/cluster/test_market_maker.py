@@ -197,10 +197,11 @@ def test_market_maker_stays_exact_through_a_day_with_faults(cluster, desk, drop_
     assert [row["liquidity"] for row in rows] == [
         "opening", "maker", "maker", "maker", "reopening", "broken", "closing"]
     assert market.maker.fills == sum_exported_fills(rows)
+    order_rows = desk.export_orders("--allow-gaps", "--day-number", 1)
+    assert "gap" not in {row["event"] for row in order_rows}
     assert market.maker.fills == sum_exported_fills(
         row | {"quantity": f"-{row['quantity']}"} if row["event"] == "broken" else row
-        for row in desk.export_orders("--allow-gaps", "--day-number", 1)
-        if row["account_id"] == str(MAKER_ID) and row["match_number"])
+        for row in order_rows if row["account_id"] == str(MAKER_ID) and row["match_number"])
     copied_rows = receive_copied_fills(drop_copy, len(rows))
     assert copied_rows == [{name: row[name] for name in copied_rows[0]} for row in rows]
     positions = desk.fetch_json("account positions", MAKER_ID)["positions"]

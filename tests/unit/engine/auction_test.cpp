@@ -549,6 +549,18 @@ TEST_P(LargeAuctionTest, HaltWithoutCancelsFinishesAfterItButAKillDoesNot) {
     }
     return progress;
   };
+  std::int64_t executed_quantity = 0;
+  // Returns the number of new executions of `account`.
+  const auto take_executions = [&](std::uint32_t account) {
+    int count = 0;
+    for (const OrderResponse& response : harness_.take_messages<OrderResponse>(kGatewayA)) {
+      if (response.outcome == Outcome::kExecuted) {
+        executed_quantity += response.quantity;
+        count += orders_.at(to_underlying(response.order_id) - 1).account == account ? 1 : 0;
+      }
+    }
+    return count;
+  };
   using enum CommandProgress;
   apply_action({kScope, kCall});
   enter_random_orders(true);
@@ -562,9 +574,11 @@ TEST_P(LargeAuctionTest, HaltWithoutCancelsFinishesAfterItButAKillDoesNot) {
   }
   ASSERT_EQ(get_status().phase, TradingPhase::kCrossing);
   const std::uint64_t halt_sequence = sequence_;
-  if (GetParam() % 4 < 2) {
+  const bool has_kill = GetParam() % 4 < 2;
+  if (has_kill) {
     apply_event(EventType::kAccountKilled, EpochChange{Epoch{9}}, AccountId{0});
     EXPECT_THAT(get_progress(sequence_), ElementsAre(kApplied));
+    EXPECT_GT(take_executions(0), 0);
   }
   EXPECT_THAT(get_progress(halt_sequence), ElementsAre(kStarted, kApplied));
   EXPECT_FALSE(get_status().is_halted);
@@ -573,6 +587,8 @@ TEST_P(LargeAuctionTest, HaltWithoutCancelsFinishesAfterItButAKillDoesNot) {
   EXPECT_EQ(get_status().auction_quantity, auction_.quantity);
   EXPECT_THAT(get_progress(halt_sequence), ElementsAre(kStarted, kApplied, kFinished));
   EXPECT_TRUE(get_status().is_halted);
+  EXPECT_EQ(take_executions(0) == 0, has_kill);
+  EXPECT_EQ(executed_quantity, 2 * auction_.quantity);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeAuctionTest, testing::Range(0, 8));

@@ -130,13 +130,25 @@ TEST_P(FirstCounterTest, OrderThatNeedsNoNewCounterNeedsNoOtherEngine) {
               ElementsAre("accepted 2 1", "canceled 2 1 U"));
 }
 
-TEST_P(FirstCounterTest, OrderThatNeedsTheCounterWaitsForTheEngine) {
+TEST_P(FirstCounterTest, OrderThatNeedsTheCounterIsDecidedOnceTheEngineReturns) {
   TestClient client = start_outage();
   const bool is_net = GetParam() == DeskAction::kSetNetMode;
-  EXPECT_THAT(client.execute_requests(is_net ? make_sell(2, 12, 110) : make_buy(2, 6)), IsEmpty());
+  Packets packets = client.execute_requests(is_net ? make_sell(2, 12, 110) : make_buy(2, 6));
   get_cluster().set_drop_filter({});
-  EXPECT_THAT(client.receive_packets(300ms),
-              ElementsAre(is_net ? "accepted 2 12" : "rejected 2 position_limit"));
+  std::ranges::copy(client.receive_packets(300ms), std::back_inserter(packets));
+  EXPECT_THAT(packets, ElementsAre(is_net ? "accepted 2 12" : "rejected 2 position_limit"));
+}
+
+class FirstNetModeTest : public FirstCounterTest {};
+
+TEST_P(FirstNetModeTest, BuyNeedsNoOtherEngine) {
+  EXPECT_THAT(start_outage().execute_requests(make_buy(2, 1)), ElementsAre("accepted 2 1"));
+}
+
+/// Expected to fail: renewal-needs-every-engine in journal/bugs.
+TEST_P(FirstNetModeTest, KnownBugOrderThatFitsOnlyByNettingNeedsNoOtherEngine) {
+  const Packets packets = start_outage().execute_requests(make_sell(2, 12, 110));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 2 12")), "Actual: {}");
 }
 
 class FirstLimitTest : public FirstCounterTest {};
@@ -147,6 +159,7 @@ TEST_P(FirstLimitTest, KnownBugLimitedOrderNeedsNoOtherEngine) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 2 1")), "Actual: {}");
 }
 
+INSTANTIATE_TEST_SUITE_P(, FirstNetModeTest, testing::Values(DeskAction::kSetNetMode));
 INSTANTIATE_TEST_SUITE_P(, FirstLimitTest, testing::Values(DeskAction::kSetPositionLimit));
 INSTANTIATE_TEST_SUITE_P(, BreakTest, testing::Values(DeskAction::kBreakTrade));
 INSTANTIATE_TEST_SUITE_P(, FirstCounterTest,
