@@ -122,7 +122,8 @@ std::vector<LastTrade> list_last_trades(const ExchangeState& state) {
 }
 
 /// Adds what `last_trades` lacks of the instruments that have traded today: the match number, and
-/// the price that remains if all of those trades are broken.
+/// the price that remains if all of those trades are broken. An event without an instrument has a
+/// sequence as its `match_number`: the activation's if `is_of_today`, or else UnpricedTrades'.
 void append_last_matches(const ExchangeState& state, std::vector<GenesisEvent>& events) {
   const auto append_change = [&](const LastPriceChange& change) {
     const StreamEvent event = make_event(EventType::kLastPriceSet, kNoAccount, change);
@@ -139,6 +140,10 @@ void append_last_matches(const ExchangeState& state, std::vector<GenesisEvent>& 
   }
   if (const UnpricedTrades trades = state.get_unpriced_trades(); !trades.is_empty()) {
     append_change({.match_number = MatchNumber{to_underlying(trades.last_sequence)}});
+  }
+  if (const Sequence sequence = prices.get_matches().get_activation_sequence();
+      sequence != Sequence{}) {
+    append_change({.match_number = MatchNumber{to_underlying(sequence)}, .is_of_today = true});
   }
 }
 

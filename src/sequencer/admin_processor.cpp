@@ -466,6 +466,10 @@ void AdminProcessor::adopt_old_price(std::size_t index) {
                           make_event(EventType::kLastPriceSet, kNoAccount, change));
   } else if (instrument == nullptr) {
     state_.get_unpriced_trades() = {};
+  } else if (!state_.get_unpriced_trades().is_empty() && !change.is_of_today &&
+             state_.get_earlier_prices().get_price(instrument->id) == Price{}) {
+    // It is the price that remains if all of today's trades are broken.
+    state_.get_earlier_prices().set_price(instrument->id, change.price);
   }
   if (index + 1 == active_->batch.size()) {
     active_->outcome.engine_mask = 0;  // A later command follows these at each engine.

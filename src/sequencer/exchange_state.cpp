@@ -33,7 +33,12 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
       continue;
     }
     if (const auto change = load_value<LastPriceChange>(event.body); change.scope.is_market()) {
-      unpriced_trades_.last_sequence = Sequence{to_underlying(change.match_number)};
+      const Sequence sequence{to_underlying(change.match_number)};
+      if (change.is_of_today) {
+        last_prices_.get_matches().set_activation_sequence(sequence);
+      } else {
+        unpriced_trades_.last_sequence = sequence;
+      }
     } else if (change.is_of_today) {
       last_prices_.get_matches().inherit_match(change.scope.instrument_id,
                                                {change.match_number, change.price});

@@ -81,3 +81,19 @@ def test_break_cancels_the_side_that_it_puts_above_a_position_limit(
     trader.cluster.gateways[0].pause()
     trader.break_trade(match_number)
     assert trader.list_quantities() == expected_quantities
+
+
+@pytest.mark.xfail(reason="break_cancels_orders_that_fit: any event makes the position unknown",
+                   raises=pytest.fail.Exception, strict=True)
+def test_deposit_during_a_break_keeps_the_orders_below_a_position_limit(trader):
+    trader.desk.apply_action("account set-position-limit 1 --max-short 1000000")
+    match_number = trader.execute_match("B", 1)
+    trader.rest_order("S", 1)
+    command = f"trades break --reason=error --request-id=break-1 {match_number}"
+    trader.cluster.set_fault_rules("engine-0", {"sources": ["sequencer"], "drop": 1})
+    trader.desk.run_command(f"{command} --timeout=2", expected_exit_code=2)
+    trader.desk.run_command("account deposit 1 1")
+    trader.cluster.set_fault_rules("engine-0")
+    trader.desk.run_command(command)
+    if trader.list_quantities() != [1]:
+        pytest.fail("the break canceled a sell of 1 share at max_short=1000000")

@@ -84,3 +84,38 @@ def test_activation_restores_the_prices_that_a_new_generation_of_earlier_rules_l
     market.restart_in_new_generation()
     activate_rules(market)
     assert market.fetch_closing_price() == 105
+
+
+@pytest.mark.parametrize("has_new_generation", [False, True])
+def test_first_call_restores_no_price_that_was_broken_after_the_activation(
+        market, has_new_generation):
+    match_numbers = market.execute_matches(108)
+    activate_rules(market)
+    market.break_trade(*match_numbers)
+    if has_new_generation:
+        market.restart_in_new_generation()
+    else:
+        market.desk.end_day()
+        market.desk.start_day()
+    assert market.fetch_closing_price() == 100
+
+
+def test_break_after_the_activation_and_a_new_generation_returns_to_an_earlier_day(market):
+    market.execute_matches(101)
+    market.desk.end_day()
+    market.desk.start_day()
+    match_numbers = market.execute_matches(102)
+    activate_rules(market)
+    market.restart_in_new_generation()
+    market.break_trade(*match_numbers)
+    assert market.fetch_closing_price() == 101
+
+
+def test_break_returns_to_a_price_that_a_new_generation_of_earlier_rules_lost(market):
+    market.execute_matches(101)
+    market.desk.end_day()
+    market.desk.start_day()
+    market.restart_in_new_generation()
+    activate_rules(market)
+    market.break_trade(*market.execute_matches(102))
+    assert market.fetch_closing_price() == 101

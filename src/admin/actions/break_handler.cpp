@@ -1,3 +1,4 @@
+#include "admin/actions/old_prices.h"
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "admin/queries/day_matches.h"
@@ -28,6 +29,8 @@ ApiResult<std::vector<AdminRequest>> fetch_break_batch(Call& call, MatchNumber m
   }
   batch = {make_request((*match)->terms)};
   if (call.get_cluster().get_rule_version() >= RuleVersion::kRelease041) {
+    // That search reads no event after the activation, so it must end before the first break.
+    KESTREL_RETURN_IF_ERROR(supply_old_prices(call));
     const auto context = matches.fetch_context(**match);
     KESTREL_RETURN_IF_ERROR(context);
     batch.push_back(context->make_request());
