@@ -8,6 +8,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [archive_repeats_open_segment](archive_repeats_open_segment.md): a small venue's archive has the same entries many times
 - [audit_row_beyond_capacity](audit_row_beyond_capacity.md): a kill's audit row can be lost after 65,536 unsynced controls
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
+- [holds-stall-a-session](holds-stall-a-session.md): one account's held orders stop the other accounts of its session
 - [K34](K34.md): The target of 20 µs at p99 is missed
 - [listing_skips_market_call](listing_skips_market_call.md): an instrument that is added during the market's call trades at once
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
@@ -15,6 +16,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [request-id-capacity](request-id-capacity.md): After 4 million chosen request ids, every further one but a kill's is refused
 - [slow-gateway](slow-gateway.md): a gateway that lacks CPU time keeps its sessions
 - [staggered_stop_needs_last_replica](staggered_stop_needs_last_replica.md): After a staggered stop, a group needs the replica that stopped last
+- [start_exits_after_failed_listing](start_exits_after_failed_listing.md): a replica exits if the first listing of its data directory fails
 - [superseded-in-doubt](superseded-in-doubt.md): An action gets `superseded` although no later one exists
 
 ## Partly fixed
@@ -133,6 +135,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [busy-plain-login](busy-plain-login.md): a busy account's plain client could never complete a login
 - [call_with_many_levels_causes_elections](call_with_many_levels_causes_elections.md): A call with millions of prices caused elections without a fault
 - [cancel-label-after-failover](cancel-label-after-failover.md): the drop copy misses the ClOrdID of a cancel or reduction that a gateway failover repeats
+- [canceled_replace](canceled_replace.md): The early refusal of a canceled Replace left its original open
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [certificate_of_other_host_is_accepted](certificate_of_other_host_is_accepted.md): a command sent its token to a server whose certificate is for another host
 - [changed-auction](changed-auction.md): an order for the open executed in the closing auction
@@ -251,6 +254,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [drop_copy_gives_order_another_clients_ids](drop_copy_gives_order_another_clients_ids.md): The drop copy gave an OUCH order the names of a FIX replace that was too late
 - [drop_copy_logs_copied_rejects](drop_copy_logs_copied_rejects.md): a drop copy logged other logins' rejects as its own refusals
 - [drop_copy_names_order_after_takeover](drop_copy_names_order_after_takeover.md): After a takeover on one gateway, an order got the previous session's label
+- [drop_copy_reset](drop_copy_reset.md): A drop copy counted a late engine's trades of the previous day twice
 - [drop_copy_reset_reopens_filled_order](drop_copy_reset_reopens_filled_order.md): A drop copy reset sent a Trade before its order's New
 - [drop_copy_reset_repeats_without_mark](drop_copy_reset_repeats_without_mark.md): A drop copy reset repeated the current day without PossResend
 - [drop_copy_skips_days_after_restore](drop_copy_skips_days_after_restore.md): After a restore, the drop copy skipped trades and kept voided ones without News
@@ -352,7 +356,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-engine-id](history-engine-id.md): `kestrel verify` shifted by an engine id from the file
 - [history-omits-settings](history-omits-settings.md): `account history` omitted next-day balances and position limits
-- [holds-stall-a-session](holds-stall-a-session.md): one account's held orders stopped the other accounts of its session
 - [host_replacement_loses_archived_days](host_replacement_loses_archived_days.md): Replacing each host in turn loses the archived days
 - [https_delays_drop_copy](https_delays_drop_copy.md): With https admin URLs, idle drop copy sessions used all CPUs
 - [imbalance_has_wrong_reference_price](imbalance_has_wrong_reference_price.md): ITCH `I` gave paired shares at a reference price at which nothing paired
