@@ -89,3 +89,8 @@ releases, the FIX adapter's reading of the order export, and the Python client h
 Only a faulty node can cause the first two. ThreadSanitizer found no race in the unit tests, 32 simulator seeds, the bench with
 faults on both transports, or the cluster tests of the feed, the order record, the drop copy, TLS, operators, firms, imports, breaks,
 backups, secrets, the standby, FIX accounts and engine sets. Two further reports were false, and are in tests/tsan.supp.
+
+## Release 0.4.1
+
+At e7a2522e, each of the 34 targets ran for 90 s at idle priority on a busy host, so some had only a few thousand inputs. The new decoders `trade_codec`, `log_codec` and
+`compressed_payload` had 150,000 to 810,000. One target failed: [history-engine-id](bugs/history-engine-id.md).

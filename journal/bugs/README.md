@@ -35,6 +35,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
 - [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
+- [reconnect_takes_bound_account](reconnect_takes_bound_account.md): in a new generation, a failover took an account that was bound to its login later
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
 - [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day got `stale_order`
 
@@ -583,7 +584,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [read_errors_mark_intact_trades_lost](read_errors_mark_intact_trades_lost.md): Three seconds of read errors made all sequencer replicas overwrite intact trades
 - [rebuild_gives_trade_to_other_login](rebuild_gives_trade_to_other_login.md): A rebuild gave a Trade to the login that had entered the order, not the one that replaced it
 - [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
-- [reconnect_takes_bound_account](reconnect_takes_bound_account.md): in a new generation, a failover took an account that was bound to its login later
 - [record_on_small_disk](record_on_small_disk.md): A full order record grows past its quarter of the disk, and shows `on` while it drops files
 - [records-1](records-1.md): an old session took a newly bound account back from a later login
 - [records-10](records-10.md): `journal summary --verify` passed a journal without its oldest file

@@ -303,12 +303,59 @@ def test_cancel_after_a_crash_takes_no_account_in_a_new_generation(fix_adapter):
     cluster.start_nodes()
     owner = PythonClient(cluster.gateway_addresses, *get_credentials(cluster, 1), 1)
     with contextlib.closing(owner):
-        while not owner.run_command("next_event").startswith("ready"):
-            pass
+        assert wait_for_login_outcome(owner).startswith("ready")
         cluster.run_command("down")
         start_new_generation(cluster)
         fix_adapter.start_process()
         assert fix_adapter.stop_process(signal.SIGTERM) == 0  # Waits for the pursuit's login.
-        while not (event := owner.run_command("next_event")).startswith(("ready", "stopped")):
-            pass
-        assert event.startswith("ready")
+        assert wait_for_login_outcome(owner).startswith("ready")
+
+
+def wait_for_login_outcome(client):
+    while not (event := client.run_command("next_event")).startswith(("ready", "stopped")):
+        pass
+    return event
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/reconnect_takes_bound_account.md")
+def test_cancel_after_a_crash_leaves_an_account_bound_later(fix_adapter):
+    cluster = fix_adapter.cluster
+    owner = PythonClient(cluster.gateway_addresses[::-1], *get_credentials(cluster, 2), 1)
+    with contextlib.closing(owner):
+        wait_for_login_outcome(owner)
+        connection = log_on(fix_adapter)
+        connection.enter_order("a")
+        RiskDesk(cluster).run_command("login bind", "U00001", 2)
+        for gateway in reversed(cluster.gateways):  # The adapter's is last: no failover.
+            gateway.kill()
+        connection.send_message(make_cancel("b", "a"))
+        connection.log_out()
+        fix_adapter.stop_process()
+        cluster.run_command("down")
+        start_new_generation(cluster)
+        fix_adapter.start_process()
+        fix_adapter.stop_process(signal.SIGTERM)  # Waits for the pursuit's login.
+        assert wait_for_login_outcome(owner).startswith("ready")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/reconnect_takes_bound_account.md")
+def test_reconnect_leaves_an_account_that_has_replaced_another_at_its_index(cluster):
+    desk = RiskDesk(cluster)
+    password = desk.fetch_json("login create", "desk", 1)["password"]
+    desk.run_command("login bind desk 3")
+    owner = PythonClient(cluster.gateway_addresses, *get_credentials(cluster, 2), 1)
+    client = PythonClient(cluster.gateway_addresses, "desk", password, 1)
+    with contextlib.closing(owner), contextlib.closing(client):
+        wait_for_login_outcome(owner)
+        wait_for_login_outcome(client)
+        for gateway in cluster.gateways:
+            gateway.kill()
+        for command in ["login update desk --enabled false", "login unbind desk 3",
+                        "login bind desk 2", "login update desk --enabled true"]:
+            desk.run_command(command)
+        cluster.run_command("down")
+        start_new_generation(cluster)
+        wait_for_login_outcome(client)
+        assert wait_for_login_outcome(owner).startswith("ready")

@@ -141,8 +141,7 @@ def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exc
 
 @pytest.mark.parametrize("command, expected_reason", [
     (f"account set-limits {TRADER_ID} --max-order-quantity 1", RejectReason.ORDER_QUANTITY_LIMIT),
-    pytest.param(f"account restrict {TRADER_ID} SYM000", RejectReason.RESTRICTED_SYMBOL,
-                 marks=pytest.mark.xfail(raises=AssertionError, strict=False, reason=OPEN_BUG)),
+    (f"account restrict {TRADER_ID} SYM000", RejectReason.RESTRICTED_SYMBOL),
 ])
 def test_trading_stops_until_a_control_behind_an_import_applies(start_exchange, tmp_path, command,
                                                                 expected_reason):
@@ -160,14 +159,19 @@ def test_trading_stops_until_a_control_behind_an_import_applies(start_exchange, 
             wait_until(lambda: count_urgent_messages(cluster) > 0, "the control's announcement")
             end_time = time.monotonic() + MAX_CONTROL_SECONDS
             deadline = Deadline("the control")
+            has_late_approval = False
             while True:
                 deadline.check()
                 is_late = time.monotonic() >= end_time
                 if (reason := send_order(session)) == expected_reason:
                     break
                 is_approved = reason in (None, RejectReason.STALE_CONTROL)  # By the gateway.
-                assert reason == RejectReason.STREAM_GAP or (is_approved and not is_late)
+                assert is_approved or reason == RejectReason.STREAM_GAP
+                has_late_approval |= is_approved and is_late
                 sleep_until(time.monotonic() + 0.01)
             control.communicate()
         importer.communicate()
     assert (importer.returncode, control.returncode) == (0, 0)
+    if has_late_approval and expected_reason == RejectReason.RESTRICTED_SYMBOL:
+        pytest.xfail(OPEN_BUG)
+    assert not has_late_approval

@@ -134,6 +134,7 @@ TEST_P(FirstCounterTest, OrderThatNeedsTheCounterIsDecidedOnceTheEngineReturns) 
   TestClient client = start_outage();
   const bool is_net = GetParam() == DeskAction::kSetNetMode;
   Packets packets = client.execute_requests(is_net ? make_sell(2, 12, 110) : make_buy(2, 6));
+  EXPECT_TRUE(is_net || packets.empty());
   get_cluster().set_drop_filter({});
   std::ranges::copy(client.receive_packets(300ms), std::back_inserter(packets));
   EXPECT_THAT(packets, ElementsAre(is_net ? "accepted 2 12" : "rejected 2 position_limit"));
