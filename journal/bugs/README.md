@@ -7,6 +7,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 - [archive_repeats_open_segment](archive_repeats_open_segment.md): a small venue's archive has the same entries many times
 - [audit_row_beyond_capacity](audit_row_beyond_capacity.md): a kill's audit row can be lost after 65,536 unsynced controls
+- [break_cancels_orders_that_fit](break_cancels_orders_that_fit.md): A break cancels orders that are far below a position limit
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
 - [holds-stall-a-session](holds-stall-a-session.md): one account's held orders stop the other accounts of its session
 - [K34](K34.md): The target of 20 µs at p99 is missed
@@ -293,6 +294,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [firm_resumes_another_clusters_export](firm_resumes_another_clusters_export.md): A firm's operator resumed another cluster's trade export
 - [first-election](first-election.md): A group that lost two disks could start again as a new one
 - [first-entry-blocks-election](first-entry-blocks-election.md): a new group elected forever after its first leader lost power
+- [first_call_restores_broken_price](first_call_restores_broken_price.md): The first call after the activation restores the price of a broken trade
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
 - [fix-10](fix-10.md): a PossResend of an order that the FIX adapter had rejected was executed
@@ -338,6 +340,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [full_ring_closes_sessions](full_ring_closes_sessions.md): One engine's full ring made busy gateways close all their sessions
 - [full_ring_resets_gateway_channels](full_ring_resets_gateway_channels.md): An engine with a full ring closed healthy gateways' channels
 - [full_sequencer_ring_blocks_kill](full_sequencer_ring_blocks_kill.md): With a full sequencer ring, a killed account traded on
+- [generation_loses_activation_sequence](generation_loses_activation_sequence.md): After the activation and a new generation on one day, a broken trade sets the close
 - [grants-1](grants-1.md): an order that an `IFEPOCH` login had declared dead went live
 - [grants-2](grants-2.md): two waiting logins at one gateway took the account from a later login
 - [grants-3](grants-3.md): a library repeated its superseded login, and ended the later session
