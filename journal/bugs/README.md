@@ -37,6 +37,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K38](K38.md): some paths have little or no test
 - [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
 - [reconnect_takes_bound_account](reconnect_takes_bound_account.md): in a new generation, a failover took an account that was bound to its login later
+- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that were over a second apart never lengthened the leader timeout
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
 - [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day got `stale_order`
 
@@ -605,7 +606,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-9](records-9.md): the request id of an upload was cut at `=`
 - [recovering_backup_confirms_replaced_leader](recovering_backup_confirms_replaced_leader.md): A backup that had lost its disk confirmed a replaced leader
 - [recreated_interface_stops_multicast_feed](recreated_interface_stops_multicast_feed.md): The multicast feed stayed silent after its interface was recreated
-- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that were over a second apart never lengthened the leader timeout
 - [reduction-in-drop-copy](reduction-in-drop-copy.md): the drop copy and a rebuild disagree with a FIX session about a size reduction
 - [reduction-order-in-drop-copy](reduction-order-in-drop-copy.md): The reference said that the drop copy reports a reduction differently from its session
 - [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
