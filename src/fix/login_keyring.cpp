@@ -4,7 +4,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <cstddef>
 #include <system_error>
 
 namespace kestrel::fix {
@@ -12,6 +14,17 @@ namespace {
 
 constexpr const char* kKeyType = "user";
 constexpr long kLifetimeSeconds = 300;
+
+/// A key has only the used part of `account_ids`, because each user has a quota of bytes.
+struct KeyPayload {
+  std::uint64_t run = 0;
+  std::uint64_t login_number = 0;
+  std::optional<Sequence> login_sequence;
+  Password password{};
+  std::array<AccountId, kMaxAccountsPerLogin> account_ids{};
+};
+
+constexpr long kKeyHeaderSize = offsetof(KeyPayload, account_ids);
 
 auto make_keyring_error() {
   return make_error("cannot use the kernel's keyring: {}", std::generic_category().message(errno));
@@ -28,8 +41,13 @@ Result<LoginKeyring> LoginKeyring::open(std::uint64_t client_token) {
 }
 
 Result<> LoginKeyring::save_login(const std::string& username, const SavedLogin& login) const {
-  const long key = ::syscall(SYS_add_key, kKeyType, format_description(username).c_str(), &login,
-                             sizeof(login), KEY_SPEC_USER_KEYRING);
+  const auto& [sequence, account_ids] = login.accepted_login;
+  KeyPayload payload{login.run, login.login_number, sequence, login.password};
+  const std::size_t account_count = std::min(account_ids.size(), kMaxAccountsPerLogin);
+  std::copy_n(account_ids.begin(), account_count, payload.account_ids.begin());
+  const long key =
+      ::syscall(SYS_add_key, kKeyType, format_description(username).c_str(), &payload,
+                kKeyHeaderSize + account_count * sizeof(AccountId), KEY_SPEC_USER_KEYRING);
   if (key < 0 || ::syscall(SYS_keyctl, KEYCTL_SET_TIMEOUT, key, kLifetimeSeconds) != 0) {
     return make_keyring_error();
   }
@@ -37,11 +55,19 @@ Result<> LoginKeyring::save_login(const std::string& username, const SavedLogin&
 }
 
 std::optional<SavedLogin> LoginKeyring::find_login(const std::string& username) const {
-  SavedLogin login;
+  KeyPayload payload;
   const long key = find_key(username);
-  return key > 0 && ::syscall(SYS_keyctl, KEYCTL_READ, key, &login, sizeof(login)) == sizeof(login)
-             ? std::optional{login}
-             : std::nullopt;
+  const long size =
+      key > 0 ? ::syscall(SYS_keyctl, KEYCTL_READ, key, &payload, sizeof(payload)) : -1;
+  if (size < kKeyHeaderSize || size > long{sizeof(payload)}) {
+    return std::nullopt;
+  }
+  const auto ids =
+      std::span{payload.account_ids}.first((size - kKeyHeaderSize) / sizeof(AccountId));
+  return SavedLogin{payload.run,
+                    payload.login_number,
+                    {payload.login_sequence, {ids.begin(), ids.end()}},
+                    payload.password};
 }
 
 void LoginKeyring::delete_login(const std::string& username, std::uint64_t run) const {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "client/client_session.h"
 #include "core/reference_data.h"
 #include "core/result.h"
 
@@ -12,9 +13,8 @@ namespace kestrel::fix {
 struct SavedLogin {
   std::uint64_t run = 0;
   std::uint64_t login_number = 0;
-  std::optional<Sequence> login_sequence;
+  AcceptedLogin accepted_login;
   Password password{};
-  std::array<std::uint8_t, 6> padding{};
 };
 
 /// Keeps logins in the kernel's keyring of the process's user, which outlasts a crash and is on no

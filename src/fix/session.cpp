@@ -20,13 +20,13 @@ Session::Session(AdapterContext& context, const std::string& username, const Sav
               {username, std::string{trim_text(login.password)}},
               login.run,
               login.login_number + kMaxUnsavedLoginCount,
-              login.login_sequence} {
+              login.accepted_login} {
   has_connection_ended_ = true;
   update_saved_login();
 }
 
 Session::Session(AdapterContext& context, const LogonCredentials& credentials, std::uint64_t run,
-                 std::uint64_t last_login_number, std::optional<Sequence> last_login_sequence)
+                 std::uint64_t last_login_number, const AcceptedLogin& last_accepted_login)
     : credentials_{credentials},
       context_{context, credentials.username, client_, engine_},
       socket_{context.runtime.create_gateway_socket()},
@@ -40,7 +40,7 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials, s
                .reports_trading_status = context.reports_security_status,
                .uses_all_accounts = true,
                .last_login_number = last_login_number,
-               .last_login_sequence = last_login_sequence},
+               .last_accepted_login = last_accepted_login},
               *this,
               accounts_,
               this} {}
@@ -113,7 +113,7 @@ void Session::update_saved_login() {
   }
   save_time_ = adapter.now.monotonic;
   const SavedLogin login{client_.get_run(), client_.get_login_number(),
-                         client_.get_login_sequence(),
+                         client_.get_accepted_login(),
                          pad_text<Password>(credentials_.password).value()};
   if (const Result<> result = adapter.keyring->save_login(get_username(), login); !result) {
     spdlog::warn("after a crash, the cancels of {} would wait for its next logon: {}",

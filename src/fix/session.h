@@ -14,7 +14,7 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   enum class State : std::uint8_t { kAuthenticating, kAuthenticated, kClosed };
 
   Session(AdapterContext& context, const LogonCredentials& credentials)
-      : Session{context, credentials, context.runtime.draw_run(), 0, std::nullopt} {}
+      : Session{context, credentials, context.runtime.draw_run(), 0, {}} {}
   /// Only pursues the stored cancels of a process that has crashed. It gets no engine.
   Session(AdapterContext& context, const std::string& username, const SavedLogin& login);
   Session(const Session&) = delete;
@@ -78,7 +78,7 @@ class Session final : SessionListener, ClientTransport, ClientTap {
 
  private:
   Session(AdapterContext& context, const LogonCredentials& credentials, std::uint64_t run,
-          std::uint64_t last_login_number, std::optional<Sequence> last_login_sequence);
+          std::uint64_t last_login_number, const AcceptedLogin& last_accepted_login);
 
   void on_fix_request(const Message& request, WallTime arrival_time) override;
   void on_fix_logon(const Logon& logon) override { day_confirmer_->on_logon(logon); }

@@ -258,6 +258,22 @@ def test_client_that_took_its_account_after_the_backup_keeps_it(cluster, create_
     assert skip_system_events(client).startswith("ready")
 
 
+@pytest.mark.parametrize("client_class", [CppClient, PythonClient])
+def test_client_keeps_accounts_whose_ids_exceed_one_packet(start_exchange, tmp_path, client_class):
+    account_ids = range(10_000, 10_256)
+    cluster = start_exchange(account_ids=account_ids)
+    password = RiskDesk(cluster).fetch_json("login create", "desk", *account_ids)["password"]
+    cluster.passwords["desk"] = password
+    open_session(cluster, "desk")
+    cluster.run_command("backup", tmp_path / "backup")
+    client = client_class(cluster.gateway_addresses, "desk", password, len(account_ids))
+    with contextlib.closing(client):
+        expected_events = {f"ready {index} complete" for index in range(len(account_ids))}
+        assert {skip_system_events(client) for _ in account_ids} == expected_events
+        restore_backup(cluster, tmp_path / "backup")
+        assert {skip_system_events(client) for _ in account_ids} == expected_events
+
+
 def test_reconnect_in_a_new_generation_leaves_an_account_bound_later(cluster, create_client):
     desk = RiskDesk(cluster)
     password = desk.fetch_json("login create", "desk", 1)["password"]
@@ -317,8 +333,6 @@ def wait_for_login_outcome(client):
     return event
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/reconnect_takes_bound_account.md")
 def test_cancel_after_a_crash_leaves_an_account_bound_later(fix_adapter):
     cluster = fix_adapter.cluster
     owner = PythonClient(cluster.gateway_addresses[::-1], *get_credentials(cluster, 2), 1)
@@ -339,8 +353,6 @@ def test_cancel_after_a_crash_leaves_an_account_bound_later(fix_adapter):
         assert wait_for_login_outcome(owner).startswith("ready")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/reconnect_takes_bound_account.md")
 def test_reconnect_leaves_an_account_that_has_replaced_another_at_its_index(cluster):
     desk = RiskDesk(cluster)
     password = desk.fetch_json("login create", "desk", 1)["password"]

@@ -232,7 +232,8 @@ void ClientSession::on_debug(Bytes payload, MonotonicTime now) {
   if (config_.uses_all_accounts && session_login_number_ == 0) {
     login_grants_.resize(std::max<std::size_t>(login_grants_.size(), grant->account_index + 1));
   }
-  login_grant_indexes_.insert(grant->account_index);
+  pending_login_.sequence = grant->login_sequence;
+  pending_login_.account_ids.push_back(grant->account_id);
   if (grant->account_index < login_grants_.size()) {
     login_grants_[grant->account_index] = grant;
   }
@@ -278,16 +279,13 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
 bool ClientSession::apply_grants() {
   add_accounts(login_grants_.size());
   session_login_number_ = login_number_;
-  session_grant_indexes_ = login_grant_indexes_;
+  accepted_login_ = pending_login_;
   if (is_takeover_pending_) {
     moved_indexes_.clear();
   }
   for (std::size_t index = 0; index < accounts_.size(); ++index) {
     if (accounts_[index].get_grant() && !login_grants_[index]) {
       moved_indexes_.insert(index);
-    }
-    if (const auto& grant = login_grants_[index]) {
-      login_sequence_ = grant->login_sequence;
     }
     accounts_[index].apply_grant(login_grants_[index], has_cancel_on_disconnect_);
   }
@@ -351,7 +349,7 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
   }
   if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
     if (report.execution_cursor && !account.get_grant()) {
-      session_grant_indexes_.insert(report.account_index);
+      accepted_login_.account_ids.push_back(report.account_id.value_or(kNoAccount));
       return restart_session("an account was bound after the login, and needs a grant", now);
     }
     has_cancel_on_disconnect_ = report.has_cancel_on_disconnect;

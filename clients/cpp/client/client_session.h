@@ -18,6 +18,13 @@
 
 namespace kestrel {
 
+/// What a reconnect repeats of the last accepted login, so that it takes no account from another
+/// client in a new generation.
+struct AcceptedLogin {
+  std::optional<Sequence> sequence;    // Grant::login_sequence.
+  std::vector<AccountId> account_ids;  // Of the accounts that its session took, used or not.
+};
+
 struct ClientSessionConfig {
   Username username{};
   Password password{};
@@ -44,8 +51,8 @@ struct ClientSessionConfig {
   /// If not 0, this object replaces one with the same `run` that has ended, and whose logins had no
   /// higher number. Its first login then takes no account from another client.
   std::uint64_t last_login_number = 0;
-  /// That object's get_login_sequence, without which this holds only within one generation.
-  std::optional<Sequence> last_login_sequence{};
+  /// That object's get_accepted_login, without which this holds only within one generation.
+  AcceptedLogin last_accepted_login{};
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The
@@ -138,7 +145,7 @@ class ClientSession {
   [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] std::uint64_t get_run() const { return config_.run; }
   [[nodiscard]] std::uint64_t get_login_number() const { return login_number_; }
-  [[nodiscard]] std::optional<Sequence> get_login_sequence() const { return login_sequence_; }
+  [[nodiscard]] const AcceptedLogin& get_accepted_login() const { return accepted_login_; }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }
   [[nodiscard]] OrderId get_next_order_id(std::uint8_t account_index) const {
@@ -252,13 +259,11 @@ class ClientSession {
       config_.last_login_number;            // Of the newest login that was not a resume.
   std::uint64_t session_login_number_ = 0;  // Of the login that started the session of position_.
   std::vector<std::optional<soup::Grant>> login_grants_;  // By account index, for Login Accepted.
-  /// Of the newest session's grants.
-  std::optional<Sequence> login_sequence_ = config_.last_login_sequence;
+  AcceptedLogin pending_login_;                           // Likewise.
+  AcceptedLogin accepted_login_ = config_.last_accepted_login;
   /// The accounts, used or not, that another client has taken since the last takeover. A reconnect
   /// excludes them, because the sequencer of a new generation does not know that client's login.
   std::set<std::size_t> moved_indexes_;
-  std::set<std::size_t> login_grant_indexes_;    // Of the pending login's grants, used or not.
-  std::set<std::size_t> session_grant_indexes_;  // Of the accounts that the newest session took.
 };
 
 }  // namespace kestrel

@@ -121,7 +121,7 @@ void ClientSession::open_connection(MonotonicTime now) {
   is_login_disabled_ = false;
   backoff_.set_heartbeat_interval({});
   login_grants_.assign(accounts_.size(), std::nullopt);
-  login_grant_indexes_.clear();
+  pending_login_ = {};
   reader_.reset();
   soup::LoginRequest request{config_.username, config_.password, position_.session_name,
                              position_.sequence_number};
@@ -138,10 +138,15 @@ void ClientSession::open_connection(MonotonicTime now) {
     writer_.append_debug(
         fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
   }
-  if (!can_resume_session() && !is_takeover_pending_ && login_sequence_) {
-    std::string text = soup::encode_login_sequence(*login_sequence_);
-    for (const std::size_t index : session_grant_indexes_) {
-      text += fmt::format(",{}", index);
+  if (!can_resume_session() && !is_takeover_pending_ && accepted_login_.sequence) {
+    const std::string prefix = soup::encode_login_sequence(*accepted_login_.sequence);
+    std::string text = prefix;
+    for (const AccountId account_id : accepted_login_.account_ids) {
+      const std::string item = fmt::format(",{}", account_id);
+      if (text.size() + item.size() > soup::kMaxPayloadSize) {
+        writer_.append_debug(std::exchange(text, prefix));
+      }
+      text += item;
     }
     writer_.append_debug(text);
   }

@@ -301,3 +301,4 @@ class AccountQueryResponse(Report):
     sell_exposure: int | None = None
     bought_quantity: int | None = None  # Both answer `position_symbol`.
     sold_quantity: int | None = None
+    account_id: int | None = None  # With `execution_cursor`.

@@ -53,6 +53,7 @@ _OPTIONS = {
     "is_auction_buy": _Option(113, 0, bool),
     "order_symbol": _Option(120, 8, str),
     "account_epoch": _Option(123, 8, int),
+    "account_id": _Option(126, 4, int),
     "buy_exposure": _Option(140, 8, int),
     "sell_exposure": _Option(141, 8, int),
     "position_symbol": _Option(142, 8, str),

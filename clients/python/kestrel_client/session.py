@@ -64,7 +64,7 @@ class Session:
         self._login_grants: dict[int, soup.Grant] = {}  # By account index, for Login Accepted.
         self._pending_login_sequence = b""  # Of those grants.
         self._login_sequence = b""  # Of the newest session's grants.
-        self._session_grant_indexes: set[int] = set()  # The accounts that it took, used or not.
+        self._session_account_ids: set[int | None] = set()  # Those that it took, used or not.
         # The accounts, used or not, that another client has taken since the last takeover. A
         # reconnect excludes them, because the sequencer of a new generation lacks that login.
         self._moved_indexes: set[int] = set()
@@ -277,7 +277,7 @@ class Session:
         """Return whether the new session has an account that the application uses."""
         self._session_login_number = self._login_number
         self._login_sequence = self._pending_login_sequence
-        self._session_grant_indexes = set(self._login_grants)
+        self._session_account_ids = {grant.account_id for grant in self._login_grants.values()}
         if self.is_takeover_pending:
             self._moved_indexes.clear()
         self.is_takeover_pending = False
@@ -329,7 +329,7 @@ class Session:
             self._on_rejected(account, report)
         elif (isinstance(report, AccountQueryResponse) and report.execution_cursor is not None
               and not account.has_grant):
-            self._session_grant_indexes.add(report.account_index)
+            self._session_account_ids.add(report.account_id)
             self._restart_session("an account was bound after the login, and needs a grant")
         else:
             account.on_report(report)
@@ -392,10 +392,8 @@ class Session:
             packet = soup.encode_packet(soup.DEBUG, soup.EXCLUDE_ACCOUNTS + indexes)
             self._connection.output += packet
         if not self._can_resume() and not self.is_takeover_pending and self._login_sequence:
-            indexes = b"".join(b",%d" % index for index in sorted(self._session_grant_indexes))
-            packet = soup.encode_packet(soup.DEBUG,
-                                        soup.LOGIN_SEQUENCE + self._login_sequence + indexes)
-            self._connection.output += packet
+            self._connection.output += soup.encode_login_sequence(self._login_sequence,
+                                                                  self._session_account_ids)
         self._connection.flush()
         self._reader = soup.PacketReader()
         self._login_grants.clear()

@@ -27,6 +27,7 @@ REPORT_MOVES = b"report_moves"  # Requests a Rejected for each moved account.
 REPORT_STATUS = b"report_status"  # Requests TradingStatus reports.
 EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 LOGIN_SEQUENCE = b"login_sequence="  # Starts a reconnect's copy of `decode_login_sequence`.
+_IDS_PER_PACKET = 64  # A payload has at most 1,024 bytes.
 GRANT_PREFIX = b"grant="
 HEARTBEAT_INTERVAL_PREFIX = b"heartbeat_interval_ms="
 LOGIN_DISABLED = b"login_disabled"  # Precedes End of Session.
@@ -98,6 +99,14 @@ def decode_login_sequence(payload: bytes) -> bytes:
     """Return the digits of a grant packet's LOGIN_SEQUENCE, or b"" if it has none."""
     digits = b"".join(payload.split(b",")[5:6])
     return digits if digits.isdigit() and len(digits) <= 20 else b""
+
+
+def encode_login_sequence(sequence: bytes, account_ids: set[int | None]) -> bytes:
+    """Return the debug packets that repeat `sequence` and the accounts of an accepted login."""
+    items = [b",%d" % account_id for account_id in account_ids if account_id is not None]
+    return b"".join(
+        encode_packet(DEBUG, LOGIN_SEQUENCE + sequence + b"".join(items[start:][:_IDS_PER_PACKET]))
+        for start in range(0, len(items), _IDS_PER_PACKET))
 
 
 def encode_text(name: str, text: str, size: int) -> bytes:

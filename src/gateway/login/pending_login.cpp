@@ -21,19 +21,18 @@ std::uint64_t parse_client_token(std::string_view text) {
   return std::from_chars(text.begin(), text.end(), token, 16).ptr == text.end() ? token : 0;
 }
 
-/// Skips each list item that is not a UserRefIdx.
-AccountIndexSet parse_account_indexes(std::string_view text) {
-  AccountIndexSet indexes;
+/// Calls `on_number` for each item of a comma-separated list that is a `Number`.
+template <typename Number>
+void parse_numbers(std::string_view text, const auto& on_number) {
   while (!text.empty()) {
     const std::string_view item = text.substr(0, text.find(','));
     text.remove_prefix(std::min(item.size() + 1, text.size()));
-    std::uint8_t index = 0;
-    const auto result = std::from_chars(item.begin(), item.end(), index);
+    Number number = 0;
+    const auto result = std::from_chars(item.begin(), item.end(), number);
     if (result.ec == std::errc{} && result.ptr == item.end()) {
-      indexes.set(index);
+      on_number(number);
     }
   }
-  return indexes;
 }
 
 }  // namespace
@@ -53,13 +52,17 @@ void PendingLogin::add_early_packet(const soup::Packet& packet) {
     if (text.starts_with(soup::kClientTokenPrefix) && !client_token) {
       client_token = parse_client_token(text.substr(soup::kClientTokenPrefix.size()));
     } else if (text.starts_with(soup::kExcludeAccountsPrefix) && !excluded_indexes) {
-      excluded_indexes = parse_account_indexes(text.substr(soup::kExcludeAccountsPrefix.size()));
-    } else if (!previous_login_sequence) {
-      previous_login_sequence = soup::decode_login_sequence(text);
-      if (const std::size_t offset = text.find(',');
-          previous_login_sequence && offset != std::string_view::npos) {
-        previous_grant_indexes = parse_account_indexes(text.substr(offset + 1));
-      }
+      AccountIndexSet& indexes = excluded_indexes.emplace();
+      parse_numbers<std::uint8_t>(text.substr(soup::kExcludeAccountsPrefix.size()),
+                                  [&](std::uint8_t index) { indexes.set(index); });
+    } else if (const std::optional<Sequence> sequence = soup::decode_login_sequence(text);
+               sequence && previous_login_sequence.value_or(*sequence) == *sequence) {
+      previous_login_sequence = sequence;
+      parse_numbers<std::uint32_t>(text, [&](std::uint32_t number) {  // Skips the first item.
+        if (previous_account_ids.size() < kMaxAccountsPerLogin) {
+          previous_account_ids.push_back(AccountId{number});
+        }
+      });
     }
   }
 }
@@ -82,10 +85,10 @@ AccountIndexSet PendingLogin::select_excluded_accounts(std::span<const AccountId
   for (std::size_t index = 0; index < account_ids.size(); ++index) {
     const auto owner =
         std::ranges::lower_bound(genesis.owners, account_ids[index], {}, &GenesisOwner::account_id);
-    const bool had_grant = !previous_grant_indexes || (*previous_grant_indexes)[index];
     if (owner != genesis.owners.end() && owner->account_id == account_ids[index] &&
         owner->run != numbering->run &&
-        (!had_grant || owner->sequence > *previous_login_sequence)) {
+        (owner->sequence > *previous_login_sequence ||
+         std::ranges::count(previous_account_ids, account_ids[index]) == 0)) {
       indexes.set(index);
     }
   }

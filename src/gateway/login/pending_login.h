@@ -3,6 +3,7 @@
 #include <list>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "core/reference_data.h"
 #include "gateway/account_port.h"
@@ -52,7 +53,8 @@ struct PendingLogin {
   std::optional<std::uint64_t> client_token;
   std::optional<AccountIndexSet> excluded_indexes;
   std::optional<Sequence> previous_login_sequence;
-  std::optional<AccountIndexSet> previous_grant_indexes;  // Of that login. If unset, all indexes.
+  /// The accounts of that login, from all its packets. At most kMaxAccountsPerLogin.
+  std::vector<AccountId> previous_account_ids;
 };
 
 using LoginIterator = std::list<PendingLogin>::iterator;

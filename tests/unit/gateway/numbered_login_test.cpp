@@ -53,7 +53,7 @@ TEST_F(NumberedLoginTest, ReconnectLeavesAnAccountThatItLostBeforeTheGeneration)
     TestClient client{get_cluster(), 0};
     ByteBuffer packets;
     soup::append_login_request(packets, make_numbered_login("TRADER", numbering));
-    soup::append_debug(packets, soup::encode_login_sequence(Sequence{sequence}));
+    soup::append_debug(packets, fmt::format("login_sequence={},{}", sequence, kAccountId));
     client.send_bytes(packets);
     return client.receive_packets().at(0).starts_with("+grant=");
   };
@@ -63,21 +63,24 @@ TEST_F(NumberedLoginTest, ReconnectLeavesAnAccountThatItLostBeforeTheGeneration)
   EXPECT_TRUE(is_granted({kRun, 4, true}, 5));
 }
 
-TEST_F(NumberedLoginTest, LoginSequenceCoversOnlyTheListedIndexes) {
+TEST_F(NumberedLoginTest, LoginSequenceCoversOnlyTheListedAccounts) {
   genesis.owners = {{.account_id = kAccountId, .sequence = Sequence{5}, .run = kOtherRun}};
-  const auto is_granted = [&](const soup::NumberedLogin& numbering, std::string_view text) {
+  const auto is_granted = [&](const soup::NumberedLogin& numbering, auto... texts) {
     TestClient client{get_cluster(), 0};
     ByteBuffer packets;
     soup::append_login_request(packets, make_numbered_login("TRADER", numbering));
-    soup::append_debug(packets, text);
+    (soup::append_debug(packets, texts), ...);
     client.send_bytes(packets);
     return client.receive_packets().at(0).starts_with("+grant=");
   };
-  EXPECT_FALSE(is_granted({kRun, 2, true}, "login_sequence=6,1,2"));
-  EXPECT_FALSE(is_granted({kRun, 3, true}, "login_sequence=4,0"));
-  EXPECT_TRUE(is_granted({kOtherRun, 2, true}, "login_sequence=6,1"));
-  EXPECT_TRUE(is_granted({kRun, 4}, "login_sequence=6,1"));
-  EXPECT_TRUE(is_granted({kRun, 5, true}, "login_sequence=6,1,0"));
+  EXPECT_FALSE(is_granted({kRun, 2, true}, "login_sequence=6,0,2"));
+  EXPECT_FALSE(is_granted({kRun, 3, true}, "login_sequence=4,1"));
+  EXPECT_FALSE(is_granted({kRun, 4, true}, "login_sequence=6"));
+  EXPECT_FALSE(is_granted({kRun, 5, true}, "login_sequence=6,2", "login_sequence=4,1"));
+  EXPECT_TRUE(is_granted({kOtherRun, 2, true}, "login_sequence=6,2"));
+  EXPECT_TRUE(is_granted({kRun, 6}, "login_sequence=6,2"));
+  EXPECT_TRUE(is_granted({kRun, 7, true}, "login_sequence=6,2,1"));
+  EXPECT_TRUE(is_granted({kRun, 8, true}, "login_sequence=6,2", "login_sequence=6,1"));
 }
 
 TEST_P(NumberedLoginTest, LowerNumberNeverTakesTheAccount) {
