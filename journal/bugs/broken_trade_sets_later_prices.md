@@ -24,6 +24,3 @@ Test: tests/cluster/test_prices_after_breaks.py, test_market_across_activation.p
 
 Cost: One store for each trade at the sequencer, and none at the engine. The sequencer keeps 2 KB for each 4 million events of the day, at 12,000 instruments. A closing price or a
 band that preceded the break stays, and so does the price of a last trade that earlier rules broke. If the previous trade is trimmed, the price returns to the previous day's.
-
-The chain of a broken match's predecessors must not have a cycle, and nothing checks that. The mutant `log_duplicate_sequencer_messages` repeats trades, which made one,
-and the simulator never ended. The mutant now omits such a predecessor.

@@ -62,8 +62,12 @@ class LastMatches {
   /// Returns the newest match that is not broken, or std::nullopt if that is the one of get_match.
   [[nodiscard]] std::optional<Match> find_replacement(InstrumentId instrument_id) const {
     std::optional<Match> match;
-    for (auto entry = predecessors_.find(get_match(instrument_id)); entry != predecessors_.end();
-         entry = predecessors_.find(match->number)) {
+    // A chain has each break once. The bound ends a cycle, which only a wrong request can make.
+    for (std::size_t count = 0; count < predecessors_.size(); ++count) {
+      const auto entry = predecessors_.find(match ? match->number : get_match(instrument_id));
+      if (entry == predecessors_.end()) {
+        break;
+      }
       match = entry->second;
     }
     return match;
