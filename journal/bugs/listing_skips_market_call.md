@@ -1,14 +1,20 @@
 # listing_skips_market_call: an instrument that is added during the market's call trades at once
 
-Status: open
+Status: fixed under rule version 4.
 
 Found by: a model tester, who set up a venue from the manual.
 
-Symptom: An instrument that was added between `market call` and `market uncross` traded continuously, before the open or after the close.
+Symptom: An instrument that was added between `market call` and `market uncross` traded continuously, before the open or after the close. So did one that
+was added after the closing auction.
 
-Cause: An engine applies `market call` to each instrument that it has, and keeps no phase of the market itself.
+Cause: An engine applies `market call` to each instrument that it has, and nothing kept the phase of the market itself.
 
-Fix: None yet, and none was tried. Each engine needs the market's call in its replicated state, with its remaining duration, in checkpoints
-and across generations. Until then, import such an instrument with `halted`, and start it with `instrument call`.
+Fix: The sequencer keeps it (`MarketCall`), in its checkpoints and across generations, and puts it into the event that adds an instrument, with the elapsed part of a
+timed call. The engine applies both in one command. State in each engine was rejected: the sequencer would still need a copy for an added engine and for a
+genesis. A halt already covered new instruments, and no instrument can move during the market's call.
 
-Test: `test_instrument_that_is_added_before_the_open_waits_for_it` is an expected failure.
+Earlier rules recorded no such phase, so the activation and a restore of their backup take the one that all instruments share. A timed call then starts its duration again for new instruments.
+
+Test: tests/cluster/test_listing_phase.py, of which 15 of 18 cases failed before; `MarketCallTest`; `AuctionTest.ListingJoinsTheRestOfATimedCall`. The simulator checks each listing during an untimed call.
+
+Cost: A checkpoint section of the sequencer, and one branch for each of its commands. Nothing on the order path.

@@ -68,6 +68,7 @@ enum class SectionTag : std::uint32_t {
   kBreakChecks = 152,         // Of the sequencer.
   kUnfinishedCommands = 153,  // Of the sequencer.
   kUnpricedTrades = 154,      // Of the sequencer.
+  kMarketCall = 124,          // Of the sequencer.
 };
 
 /// Returns the newest version of the layout that this build reads, or 0 if `tag` is unknown.
@@ -91,6 +92,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kEarlierPrices:
     case SectionTag::kLastMatches:
     case SectionTag::kPendingBands:
+    case SectionTag::kMarketCall:
     case SectionTag::kScanBudgets:
     case SectionTag::kInstrumentJobs:
     case SectionTag::kUnfinishedWork:

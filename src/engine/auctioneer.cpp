@@ -66,6 +66,18 @@ void Auctioneer::start_call(InstrumentId instrument_id, CrossType cross, Duratio
   begin_call(status, duration);
 }
 
+void Auctioneer::apply_listing_phase(const PhasedListing& listing) {
+  if (listing.phase == TradingPhase::kClosed) {
+    close_instrument(listing.id);
+  } else if (listing.phase == TradingPhase::kCall) {
+    start_call(listing.id, listing.cross, listing.duration_ms * 1ms);
+    if (Call& call = calls_.at(listing.id); call.end_time != WallTime::max()) {
+      call.end_time -= listing.get_elapsed_time();
+      min_cross_time_ = std::min(min_cross_time_, call.end_time);
+    }
+  }
+}
+
 void Auctioneer::start_volatility_call(InstrumentId instrument_id, PriceRange band) {
   const Price anchor_price = statuses_.get_anchor_price(instrument_id);
   InstrumentStatus status = statuses_.get_status(instrument_id);

@@ -5,6 +5,7 @@
 
 #include "engine/book_jobs.h"
 #include "engine/status_table.h"
+#include "wire/phased_listing.h"
 
 namespace kestrel {
 
@@ -36,6 +37,8 @@ class Auctioneer {
   /// Starts a call, or changes the one in progress. With a `duration` of 0, it lasts until
   /// end_call. The instrument is not crossing.
   void start_call(InstrumentId instrument_id, CrossType cross, Duration duration);
+  /// Puts a new instrument into the market's phase.
+  void apply_listing_phase(const PhasedListing& listing);
   /// `band` is the volatility band that a match would have left.
   void start_volatility_call(InstrumentId instrument_id, PriceRange band);
   void on_band_changed(InstrumentId instrument_id);

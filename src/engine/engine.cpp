@@ -1,7 +1,5 @@
 #include "engine/engine.h"
 
-#include "core/instrument_listing.h"
-
 #include <algorithm>
 
 #include "core/checkpoint_section.h"
@@ -769,7 +767,7 @@ inline bool Engine::is_id_available(const Origin& origin, OrderId order_id) cons
 void Engine::apply_event(const StreamEvent& event) {
   switch (event.type) {
     case EventType::kInstrumentChanged:
-      if (const auto instrument = event.get_body<InstrumentListing>();
+      if (const auto instrument = event.get_body<PhasedListing>();
           instrument.tick_size != Price{}) {
         if (instrument.reference_price != Price{}) {
           last_trades_.adopt_price(instrument.id, instrument.reference_price);
@@ -973,7 +971,7 @@ void Engine::on_command(const InstrumentHandover& handover) {
   statuses_.restore_status(handover.status);
 }
 
-void Engine::change_instrument(const Instrument& instrument) {
+void Engine::change_instrument(const PhasedListing& instrument) {
   if (instrument.is_delisted()) {
     auctioneer_.close_instrument(instrument.id);
     feed_.delist_instrument(instrument.id);
@@ -991,6 +989,9 @@ void Engine::change_instrument(const Instrument& instrument) {
     return cancel_outside_band(CancelReason::kReservePrice);
   }
   feed_.list_instrument(instrument.id, instrument.symbol);
+  if (rule_version_ >= RuleVersion::kRelease041) {
+    auctioneer_.apply_listing_phase(instrument);
+  }
   auctioneer_.refresh_instrument(instrument.id);
   if (!feed_.has_session()) {
     start_feed_session();

@@ -152,7 +152,7 @@ class Engine : public Service {
   void break_trade(const BreakOrder& order);
   void report_usage(const StreamEvent& event);
   [[nodiscard]] bool changes_band(const Instrument& instrument) const;
-  void change_instrument(const Instrument& instrument);
+  void change_instrument(const PhasedListing& instrument);
   void set_instrument(const Instrument& instrument, bool is_moved_here = false);
   void set_market(const MarketState& market, Sequence sequence);
   void start_day();

@@ -48,7 +48,8 @@ void TradingCommands::restore_state(const Genesis& genesis) {
   for (const GenesisEvent& event : genesis.reference_events) {
     const auto type = static_cast<EventType>(event.type);
     if (type == EventType::kTradingAction) {
-      statuses_.set_market_halted(true);
+      statuses_.set_market_halted(load_value<TradingAction>(event.body).kind ==
+                                  TradingAction::Kind::kHalt);
     } else if (type == EventType::kTradingRulesChanged) {
       statuses_.change_rules(load_value<TradingRulesChange>(event.body));
     } else if (type == EventType::kInstrumentStatus) {

@@ -69,6 +69,32 @@ InstrumentStatus complete_commands(const Instrument& instrument, const ExchangeS
   return status;
 }
 
+/// Appends the market's call, and adds to it each instrument of `data` whose engine has yet to
+/// report its listing.
+void carry_over_market_call(const ExchangeState& state,
+                            std::span<const UnconfirmedCommand> commands, TradingData& data,
+                            std::vector<GenesisEvent>& events) {
+  const auto is_confirmed = [&](Sequence sequence) {
+    return std::ranges::none_of(commands, [&](const UnconfirmedCommand& command) {
+      return command.event.sequence == sequence;
+    });
+  };
+  const ReferenceData& reported_data = state.get_reference_data();
+  MarketCall call = state.get_rule_version() >= RuleVersion::kRelease041
+                        ? state.get_market_call()
+                        : state.infer_market_call(is_confirmed);
+  call.end_finished_call(reported_data.get_instruments(), data);
+  call.append_genesis_events(events);
+  for (const Instrument& instrument : reported_data.get_instruments()) {
+    const InstrumentStatus initial_status{instrument.id};
+    if (!instrument.is_delisted() && data.get_status(instrument.id) == initial_status &&
+        reported_data.get_trading_data().get_status(instrument.id) == initial_status) {
+      data.apply_event(
+          make_event(EventType::kInstrumentStatus, kNoAccount, call.make_status(instrument.id)));
+    }
+  }
+}
+
 TradingData derive_trading_data(const ExchangeState& state,
                                 std::span<const UnconfirmedCommand> commands, bool is_restore,
                                 bool has_041_rules) {
@@ -163,13 +189,15 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
       .rule_version = std::max(options.rule_version,
                                options.is_restore ? RuleVersion::kRelease041 : kOldestRuleVersion)};
   const bool has_041_rules = genesis.rule_version >= RuleVersion::kRelease041;
+  TradingData trading_data =
+      derive_trading_data(state, commands, options.is_restore, has_041_rules);
   if (has_041_rules) {
     genesis.is_day_of_earlier_rules = state.get_ledgers().get_order_ids().is_empty();
     genesis.last_trades = list_last_trades(state);
     append_last_matches(state, genesis.reference_events);
+    carry_over_market_call(state, commands, trading_data, genesis.reference_events);
   }
-  derive_trading_data(state, commands, options.is_restore, has_041_rules)
-      .append_genesis_events(genesis.instruments, genesis.reference_events);
+  trading_data.append_genesis_events(genesis.instruments, genesis.reference_events);
   data.get_operator_table().append_genesis_events(genesis.reference_events);
   data.get_firm_history().append_genesis_events(genesis.reference_events);
   for (const auto& [username, login] : data.get_logins()) {

@@ -42,6 +42,7 @@ struct SectionCarryover {
     case kLoginRecords:  // The last login of each account.
     case kExecutedOrderIds:
     case kUnpricedTrades:
+    case kMarketCall:
     case kRequestLog:
     case kKillAuditRows:  // To the audit record.
     case kStream:         // To the trade journal.

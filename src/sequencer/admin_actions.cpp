@@ -36,6 +36,7 @@ void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bo
   if (event.type == kInstrumentChanged) {
     hand_over_instrument(event.get_body<Instrument>());
     record_band_change(event.get_body<Instrument>());
+    state_.add_listing_phase(event);
   } else if (event.type == kAccountKilled) {
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   } else if (event.type == kBalanceSet || event.type == kExposureModeSet) {

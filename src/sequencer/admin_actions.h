@@ -83,9 +83,9 @@ class AdminActions {
 
   void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
   void commit_trading_action(CompletedRequest& request, StreamEvent event);
-  /// Gives newly added engines the market's halt and rules.
   void restore_last_price(InstrumentId instrument_id);
   void hand_over_instrument(const Instrument& instrument);
+  /// Gives newly added engines the market's halt and rules.
   void send_market_controls(EngineMask engines);
   void record_band_change(const Instrument& instrument);
   void on_kill_published(const StreamEvent& event);

@@ -29,6 +29,7 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
         .set_price(static_cast<InstrumentId>(index), price);
   }
   for (const GenesisEvent& event : genesis.reference_events) {
+    market_call_.apply_event({.type = static_cast<EventType>(event.type), .body = event.body});
     if (event.type != to_underlying(EventType::kLastPriceSet)) {
       continue;
     }
@@ -54,6 +55,7 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
     event.sequence = last_sequence_;
     if (event.account_id == kNoAccount) [[unlikely]] {
       apply_reference_event(event);
+      update_market_call(event);
       if (is_day_start(event) && rule_version_ >= RuleVersion::kRelease041) {
         earlier_prices_.merge_prices(std::exchange(last_prices_, {}));
         get_order_ids().start_day();
@@ -85,6 +87,49 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
     ledgers_.link_event(event);
   }
   sink_(events);
+}
+
+void ExchangeState::update_market_call(const StreamEvent& event) {
+  if (rule_version_ >= RuleVersion::kRelease041 &&
+      (event.type == EventType::kTradingAction || event.type == EventType::kMarketChanged)) {
+    market_call_.update_timer(reference_data_, entry_time_);
+    market_call_.apply_event(event);
+    market_call_.update_timer(reference_data_, entry_time_);
+  }
+}
+
+void ExchangeState::add_listing_phase(StreamEvent& event) {
+  if (rule_version_ < RuleVersion::kRelease041) {
+    return;
+  }
+  if (const auto listing = event.get_body<InstrumentListing>();
+      reference_data_.find_instrument(listing.id) == nullptr) {
+    market_call_.update_timer(reference_data_, entry_time_);
+    event.set_body(market_call_.make_listing(listing, entry_time_));
+  } else {
+    event.set_body(PhasedListing{listing});  // A request cannot set the phase.
+  }
+}
+
+MarketCall ExchangeState::infer_market_call(
+    const std::function<bool(Sequence)>& is_confirmed) const {
+  std::map<Sequence, StreamEvent> events;
+  for (const auto& [key, index] : reference_indexes_) {
+    if (const StreamEvent& event = reference_events_[index];
+        event.type == EventType::kTradingAction || event.type == EventType::kMarketChanged) {
+      events[event.sequence] = event;
+    }
+  }
+  MarketCall call = MarketCall::infer_from_statuses(reference_data_);
+  for (const auto& [sequence, event] : events) {
+    // Only the call's own event has its duration.
+    const bool is_current_call = call.awaits_uncross() && event.type == EventType::kTradingAction &&
+                                 event.get_body<TradingAction>().kind == TradingAction::Kind::kCall;
+    if (is_current_call || !is_confirmed(sequence)) {
+      call.apply_event(event);
+    }
+  }
+  return call;
 }
 
 void ExchangeState::copy_subjects(const ExchangeState& source, const AdminRequest& request) {

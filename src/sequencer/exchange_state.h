@@ -7,6 +7,7 @@
 #include "sequencer/account_links.h"
 #include "sequencer/last_prices.h"
 #include "sequencer/ledger_store.h"
+#include "sequencer/market_call.h"
 #include "stream/event_ring.h"
 #include "stream/reference_data.h"
 #include "wire/sequencer_messages.h"
@@ -71,6 +72,15 @@ class ExchangeState {
   /// Likewise.
   [[nodiscard]] UnpricedTrades& get_unpriced_trades() { return unpriced_trades_; }
   [[nodiscard]] const UnpricedTrades& get_unpriced_trades() const { return unpriced_trades_; }
+  /// Likewise.
+  [[nodiscard]] MarketCall& get_market_call() { return market_call_; }
+  [[nodiscard]] const MarketCall& get_market_call() const { return market_call_; }
+  /// `event` is a kInstrumentChanged. If it adds an instrument, it gets the market's phase.
+  void add_listing_phase(StreamEvent& event);
+  /// Reconstructs the market's call from the state of earlier rules. The instruments' statuses lack
+  /// the commands for which `is_confirmed` is false.
+  [[nodiscard]] MarketCall infer_market_call(
+      const std::function<bool(Sequence)>& is_confirmed) const;
   /// Returns the price of the newest trade of any day, or 0.
   [[nodiscard]] Price get_last_price(InstrumentId instrument_id) const {
     const Price price = last_prices_.get_price(instrument_id);
@@ -86,6 +96,13 @@ class ExchangeState {
   /// That of the log entry that is being applied. It is in no checkpoint section.
   [[nodiscard]] RuleVersion get_rule_version() const { return rule_version_; }
   void set_rule_version(RuleVersion version) { rule_version_ = version; }
+  /// Likewise. It starts the timer of a call from a genesis or from earlier rules.
+  void set_entry_time(WallTime time) {
+    entry_time_ = time;
+    if (market_call_.has_stopped_timer()) [[unlikely]] {
+      market_call_.update_timer(reference_data_, time);
+    }
+  }
   [[nodiscard]] std::uint8_t get_generation() const { return genesis_.generation; }
   /// Returns whether an earlier generation has had the existing account.
   [[nodiscard]] bool is_inherited_account(AccountId account_id) const {
@@ -109,6 +126,7 @@ class ExchangeState {
 
  private:
   void apply_reference_event(const StreamEvent& event);
+  void update_market_call(const StreamEvent& event);
   void clear_reference_events();
   void add_login(const Login& login);
   void copy_ledger(const ExchangeState& source, AccountId account_id);
@@ -116,12 +134,14 @@ class ExchangeState {
 
   const Genesis& genesis_;
   RuleVersion rule_version_ = genesis_.rule_version;
+  WallTime entry_time_;
   EventSink sink_;
   Sequence last_sequence_;
   LedgerStore ledgers_;
   LastPrices last_prices_;
   LastPrices earlier_prices_;
   UnpricedTrades unpriced_trades_;
+  MarketCall market_call_;
   ReferenceData reference_data_;
   AccountLinks account_links_{genesis_};
   /// The newest event of each key. With the genesis, they are the checkpoint of `reference_data_`.

@@ -57,6 +57,7 @@ bool Sequencer::has_urgent_message(Bytes messages) const {
 void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   command_peer_ = peer;
   command_time_ = time;
+  state_.set_entry_time(time.wall);
   const std::uint32_t day_number = state_.get_market().day_number;
   apply_messages(messages);
   record_day_start(day_number);
@@ -76,6 +77,8 @@ void Sequencer::set_rule_version(RuleVersion version) {
     state_.get_earlier_prices().merge_prices(state_.get_last_prices());
     state_.get_last_prices().get_matches().set_activation_sequence(state_.get_last_sequence());
     state_.get_unpriced_trades() = {state_.get_last_sequence()};
+    state_.get_market_call() = state_.infer_market_call(
+        [this](Sequence sequence) { return admin_.get_engine_commands().is_confirmed(sequence); });
   }
   rule_version_ = version;
   state_.set_rule_version(version);
@@ -96,6 +99,7 @@ void Sequencer::on_view_started(const ViewGap& gap) {
   if (rule_version_ >= RuleVersion::kRelease040) {
     admin_.on_view_started(gap);
     day_clock_.on_view_started(gap);
+    state_.set_entry_time(gap.end_wall_time);
   } else {
     grants_.get_last_logins().on_view_started(gap.get_duration());
   }
@@ -128,6 +132,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kLastMatches,
                         state_.get_last_prices().get_matches());
   save_optional_section(checkpoint, SectionTag::kUnpricedTrades, state_.get_unpriced_trades());
+  save_optional_section(checkpoint, SectionTag::kMarketCall, state_.get_market_call());
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
@@ -143,6 +148,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kLastMatches,
                         state_.get_last_prices().get_matches());
   load_optional_section(checkpoint, SectionTag::kUnpricedTrades, state_.get_unpriced_trades());
+  load_optional_section(checkpoint, SectionTag::kMarketCall, state_.get_market_call());
 }
 
 void Sequencer::answer_trade_lookup(const Datagram& datagram, Transport& transport) const {

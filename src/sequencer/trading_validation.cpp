@@ -41,6 +41,11 @@ RequestStatus check_uncross(const TradingScope& scope, const ExchangeState& stat
       status = kTradingHalted;
     }
   }
+  // Without an instrument in it, the market's call still holds those that are added.
+  if (status == kNotInCall && scope.is_market() && state.get_market_call().awaits_uncross() &&
+      !data.is_market_halted() && state.get_market().phase == MarketPhase::kOpen) {
+    return kOk;
+  }
   return status;
 }
 

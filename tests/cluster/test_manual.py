@@ -119,13 +119,11 @@ def test_each_scheduled_job_of_a_day_can_be_repeated(start_exchange, tmp_path):
         assert desk.fetch_json("instrument status SYM000")["phase"] == expected_phase
 
 
-@pytest.mark.xfail(reason="listing_skips_market_call", raises=pytest.fail.Exception, strict=True)
 def test_instrument_that_is_added_before_the_open_waits_for_it(start_exchange):
     desk = RiskDesk(start_exchange())
     desk.run_command("market call")
     desk.run_command("instrument add NEW 0.01 100")
-    if (phase := desk.fetch_json("instrument status NEW")["phase"]) != "call":
-        pytest.fail(f"the phase is {phase}")
+    assert desk.fetch_json("instrument status NEW")["phase"] == "call"
 
 
 @pytest.mark.xfail(reason="archive_repeats_open_segment", raises=pytest.fail.Exception, strict=True)

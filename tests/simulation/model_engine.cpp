@@ -328,7 +328,13 @@ void ModelEngine::on_command(const StreamEvent& event) {
     truth_.command_sequences[to_underlying(engine_id_)] = event.sequence;
   }
   if (event.type == EventType::kInstrumentChanged) {
-    set_instrument(event.get_body<Instrument>());
+    const auto listing = event.get_body<PhasedListing>();
+    truth_.environment.checks.require(
+        instruments_.contains(listing.id) || !phases_.has_market_call() ||
+            listing.phase == TradingPhase::kCall,
+        Check::kProtocol, "instrument {} skips the market's call", listing.id);
+    set_instrument(listing);
+    phases_.apply_listing_phase(listing);
   } else if (event.type == EventType::kMarketChanged) {
     is_market_open_ = event.get_body<MarketState>().phase == MarketPhase::kOpen;
     day_number_ = event.get_body<MarketState>().day_number;

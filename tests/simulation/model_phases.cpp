@@ -12,6 +12,9 @@ void ModelPhases::apply_action(const TradingAction& action) {
   if (action.scope.is_market() && action.kind != kUncross) {
     is_market_halted_ = action.kind == kHalt;
   }
+  if (action.scope.is_market() && (action.kind == kCall || action.kind == kUncross)) {
+    awaits_market_uncross_ = action.kind == kCall && action.duration_ms == 0;
+  }
   for (const auto& [instrument_id, instrument] : instruments_) {
     if (instrument.engine_id != engine_id_ ||
         (!action.scope.is_market() && action.scope.instrument_id != instrument_id)) {
@@ -34,10 +37,27 @@ void ModelPhases::apply_action(const TradingAction& action) {
   }
 }
 
+void ModelPhases::apply_listing_phase(const PhasedListing& listing) {
+  State& state = states_[listing.id];
+  if (listing.phase == TradingPhase::kClosed) {
+    state.is_closed = true;
+  } else if (listing.phase == TradingPhase::kCall) {
+    apply_action({.scope = {listing.symbol, listing.id},
+                  .kind = TradingAction::Kind::kCall,
+                  .cross = listing.cross,
+                  .duration_ms = listing.duration_ms});
+    update_instruments();
+    if (state.end_time != WallTime::max()) {
+      state.end_time -= listing.get_elapsed_time();
+    }
+  }
+}
+
 void ModelPhases::set_market_open(bool is_open) {
   if (std::exchange(is_market_open_, is_open) == is_open) {
     return;
   }
+  awaits_market_uncross_ = awaits_market_uncross_ && is_open;
   for (auto& [instrument_id, state] : states_) {
     state.has_traded_today = false;
     if (is_open) {

@@ -6,6 +6,7 @@
 #include "core/reference_data.h"
 #include "core/time.h"
 #include "wire/execution_policy.h"
+#include "wire/phased_listing.h"
 #include "wire/trading_rule_table.h"
 
 namespace kestrel::simulation {
@@ -20,6 +21,7 @@ class ModelPhases {
 
   void set_rule_version(RuleVersion version) {
     has_040_rules_ = version < RuleVersion::kRelease041;
+    has_had_040_rules_ = has_had_040_rules_ || has_040_rules_;
   }
   [[nodiscard]] bool has_040_rules() const { return has_040_rules_; }
   void apply_action(const TradingAction& action);
@@ -27,6 +29,11 @@ class ModelPhases {
   void adopt_instrument(InstrumentId instrument_id, std::int64_t last_price) {
     states_[instrument_id] = {.last_price = last_price};
   }
+  /// Returns whether a new instrument must start in a call.
+  [[nodiscard]] bool has_market_call() const {
+    return awaits_market_uncross_ && !has_had_040_rules_;
+  }
+  void apply_listing_phase(const PhasedListing& listing);
   void set_market_open(bool is_open);
   /// Follows each command.
   void update_instruments();
@@ -85,6 +92,8 @@ class ModelPhases {
   bool is_market_open_ = true;
   bool is_market_halted_ = false;
   bool has_040_rules_ = false;
+  bool has_had_040_rules_ = false;
+  bool awaits_market_uncross_ = false;
   TradingRuleTable rules_;
   std::map<InstrumentId, State> states_;
 };

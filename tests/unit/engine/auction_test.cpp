@@ -117,6 +117,18 @@ class AuctionTest : public EngineTest {
   std::uint32_t last_order_id_ = 0;
 };
 
+TEST_F(AuctionTest, ListingJoinsTheRestOfATimedCall) {
+  PhasedListing listing{{kInstrument}, TradingPhase::kCall, kNone, UINT16_MAX / 2, 10'000};
+  listing.id = InstrumentId{6};
+  apply_event(EventType::kInstrumentChanged, listing);
+  enter_order(0, Side::kBuy, 2, 100, {}, listing);
+  enter_order(1, Side::kSell, 2, 100, {}, listing);
+  advance_time(4999ms);
+  EXPECT_THAT(take_changes(), IsEmpty());
+  advance_time(1002ms);
+  EXPECT_EQ(take_changes().size(), 2);
+}
+
 TEST_F(AuctionTest, MarketHaltRejectsOrdersAndCancelsOnlyOnRequest) {
   enter_order(0, Side::kBuy, 2, 100);
   enter_order(1, Side::kBuy, 3, 100, ExecutionPolicy{{.cross = kClosing}}, kOtherInstrument);

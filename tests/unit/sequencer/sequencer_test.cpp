@@ -47,7 +47,7 @@ class SequencerTest : public testing::Test {
   /// Returns the most events that one slice published.
   std::size_t apply_messages(NodeId peer, Bytes messages) {
     std::size_t event_count = events_.size();
-    sequencer_->on_messages(peer, messages, {.wall = kNow});
+    sequencer_->on_messages(peer, messages, {.wall = time_});
     std::size_t max_count = events_.size() - event_count;
     while (sequencer_->has_unfinished_command()) {
       event_count = events_.size();
@@ -120,11 +120,75 @@ class SequencerTest : public testing::Test {
            {{*pad_text<Symbol>("ACME"), {}, {}, false, Price{1}, Price{1}, Price{9}, Price{9}}},
        .accounts = {{kAccount, Money{1'000}}, {kOtherAccount, Money{1'000}}},
        .logins = {{{kUsername}, {kAccount, kOtherAccount}}}}};
+  WallTime time_ = kNow;
   std::vector<StreamEvent> events_;
   EventSink sink_{
       [this](EventSpan events) { events_.insert(events_.end(), events.begin(), events.end()); }};
   std::optional<Sequencer> sequencer_{std::in_place, harness_.context, harness_.channels, sink_};
 };
+
+class MarketCallTest : public SequencerTest {
+ protected:
+  using enum TradingAction::Kind;
+
+  void send_action(const TradingAction& action) {
+    send_request(++request_id_, make_event(EventType::kTradingAction, kNoAccount, action));
+  }
+
+  PhasedListing add_instrument() {
+    const Instrument instrument{.symbol = *pad_text<Symbol>(fmt::format("N{}", ++request_id_)),
+                                .tick_size = Price{1},
+                                .lower_band = Price{1},
+                                .upper_band = Price{9}};
+    send_message(kAdmin, AdminRequest{.instrument_change = InstrumentChange::kAdd,
+                                      .request_id = RequestId{request_id_},
+                                      .event = make_event(EventType::kInstrumentChanged, kNoAccount,
+                                                          instrument)});
+    return harness_.take_messages<EngineCommand>(kEngine).back().event.get_body<PhasedListing>();
+  }
+
+  std::uint64_t request_id_ = 0;
+};
+
+TEST_F(MarketCallTest, HaltRestartsTheDuration) {
+  send_action({.kind = kCall, .duration_ms = 10'000});
+  time_ += 4s;
+  EXPECT_EQ(add_instrument().get_elapsed_time(), 4s);
+  send_action({.kind = kHalt});
+  time_ += 1h;
+  send_action({.kind = kResume});
+  time_ += 2s;
+  const PhasedListing listing = add_instrument();
+  EXPECT_EQ(listing.phase, TradingPhase::kCall);
+  EXPECT_EQ(listing.get_elapsed_time(), 2s);
+}
+
+TEST_F(MarketCallTest, TimedCallLastsThroughItsExtension) {
+  send_action({.kind = kCall, .cross = CrossType::kClosing, .duration_ms = 10'000});
+  send_message(kEngine, StatusReport{.status = {.phase = TradingPhase::kCall}});
+  time_ += 10'500ms;
+  EXPECT_EQ(add_instrument().phase, TradingPhase::kCall);
+  send_message(kEngine, StatusReport{.status = {.phase = TradingPhase::kCrossing}});
+  EXPECT_EQ(add_instrument().phase, TradingPhase::kClosed);
+}
+
+TEST_F(MarketCallTest, HaltDoesNotReviveAFinishedCall) {
+  send_action({.kind = kCall, .duration_ms = 10'000});
+  time_ += 11s;
+  send_action({.kind = kHalt});
+  EXPECT_EQ(add_instrument().phase, TradingPhase::kContinuous);
+}
+
+TEST_F(MarketCallTest, ActivationFindsAnUnconfirmedCall) {
+  sequencer_->set_rule_version(RuleVersion::kRelease040);
+  apply_messages(kAdmin,
+                 to_bytes(AdminRequest{.request_id = RequestId{++request_id_},
+                                       .event = make_event(EventType::kTradingAction, kNoAccount,
+                                                           TradingAction{.kind = kCall})}));
+  EXPECT_TRUE(sequencer_->get_state().get_market_call().is_empty());
+  sequencer_->set_rule_version(RuleVersion::kRelease041);
+  EXPECT_EQ(add_instrument().phase, TradingPhase::kCall);
+}
 
 class ClosingBandTest : public SequencerTest {
  protected:
