@@ -8,6 +8,7 @@
 #include "sequencer/operator_validation.h"
 #include "sequencer/risk_validation.h"
 #include "stream/request_key.h"
+#include "stream/symbol_request.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -542,6 +543,10 @@ void AdminProcessor::admit_request() {
     begin_phase(lists_refusals ? &AdminProcessor::check_addition_part
                                : &AdminProcessor::check_part);
   } else {
+    if (state_.get_rule_version() >= RuleVersion::kRelease041) {  // The hash has the symbol.
+      active_->batch[0].event =
+          resolve_symbol(active_->batch[0].event, state_.get_reference_data());
+    }
     begin_phase(&AdminProcessor::apply_part);
   }
 }

@@ -15,8 +15,6 @@ ROW_COUNT = 190_000
 TRADER_ID = LARGE_ACCOUNT_IDS[0]
 # A control that waits no longer than this needs no stop of trading.
 MAX_CONTROL_SECONDS = 1
-# A control that names a symbol is sent only after the import, and races with the end of the stop.
-OPEN_BUG = "journal/bugs/import_blocks_kill.md"
 
 
 def count_urgent_messages(cluster):
@@ -98,13 +96,41 @@ def test_new_operators_control_needs_no_read_barrier(start_exchange):
                            token)[0] == 200
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason=OPEN_BUG)
-def test_restriction_needs_no_read_barrier(start_exchange):
+def test_no_urgent_control_needs_a_read_barrier(start_exchange):
+    """A barrier waits for an import, after which trading could resume before the control."""
     cluster = start_exchange()
-    RiskDesk(cluster).run_command("instrument list")
+    desk = RiskDesk(cluster)
+    operator = create_firm_operator(desk)
+    operator.run_command("instrument list")
     cluster.set_fault_rules("sequencer", {"kinds": ["barrier_request"], "drop": 1})
-    assert post_action(cluster.nodes["admin-0"], "account restrict",
-                       {"account_id": 1, "symbol": "SYM000"})[0] == 200
+    account, symbol = {"account_id": 2}, {"symbol": "SYM000"}
+    firm_controls = [
+        ("account restrict", account | symbol),
+        ("account cancel-orders", account | symbol),
+        ("account cancel-orders", account),
+        ("account set-balance", account | {"amount": "1"}),
+        ("account set-mode", account | {"mode": "net"}),
+        ("account set-limits", account | {"max_open_orders": 1}),
+        ("account set-position-limit", account | symbol | {"max_long": 1}),
+        ("login update", {"username": "U00002", "enabled": False}),
+        ("account kill", account),
+        ("firm set-limit", {"name": "NORTH", "limit": "1000000"}),
+        ("firm suspend", {"name": "NORTH"}),
+        ("firm kill", {"name": "NORTH"}),
+    ]
+    venue_controls = [
+        ("instrument set-limits", symbol | {"max_order_quantity": 1}),
+        ("instrument set-bands", symbol | {"lower_band": "95", "upper_band": "105"}),
+        ("instrument halt", symbol),
+        ("instrument halt", symbol | {"cancel_orders": True}),
+        ("market halt", {}),
+        ("day end", {"current": True}),
+    ]
+    for token, controls in [(None, firm_controls), (operator.token, firm_controls),
+                            (None, venue_controls)]:
+        for command, values in controls:
+            status, reply = post_action(cluster.nodes["admin-0"], command, values, token)
+            assert status == 200, (command, reply)
 
 
 def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
@@ -172,6 +198,4 @@ def test_trading_stops_until_a_control_behind_an_import_applies(start_exchange, 
             control.communicate()
         importer.communicate()
     assert (importer.returncode, control.returncode) == (0, 0)
-    if has_late_approval and expected_reason == RejectReason.RESTRICTED_SYMBOL:
-        pytest.xfail(OPEN_BUG)
     assert not has_late_approval

@@ -1,6 +1,7 @@
 #include "admin/api/call.h"
 #include "admin/api/handlers.h"
 #include "config/engine_set.h"
+#include "stream/symbol_request.h"
 
 namespace kestrel::admin {
 namespace {
@@ -34,49 +35,39 @@ ApiResult<Json> submit_transfer(Call& call, EventType type,
   return submit_event(call, make_event(type, call.get_account_id(), Transfer{.amount = amount}));
 }
 
-/// The body of a kSymbolRestricted that the sequencer refuses, and so stores as the outcome of the
-/// request id. The other fields tell it from different requests with that id.
-struct UnknownSymbolRequest {
-  SymbolRestriction restriction{kNoInstrument, false};
-  Symbol symbol{};
-  EventType type{};
-  Flag is_restricted = false;
-};
-
-/// `type` is kSymbolRestricted or kMassCancelOrdered.
-ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restricted = false) {
-  const auto symbol = call.get_value<Symbol>("symbol");
-  // The variants are the current instrument, none, and each that has had the symbol: another
-  // attempt may have run before or after any addition or delisting.
+/// The variants are the current instrument, none, and each that has had the symbol: another attempt
+/// may have run before or after any addition or delisting. Under rule version 4, the first one
+/// leaves the symbol to the sequencer, because a read would wait behind an import.
+ApiResult<InstrumentId> select_instrument_variant(Call& call, const SymbolRequest& request) {
   std::vector<InstrumentId> variant_ids{kNoInstrument, kNoInstrument};
-  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    for (const Instrument& instrument : data.get_instruments()) {
-      if (instrument.symbol == symbol) {
-        variant_ids.push_back(instrument.id);
+  if (call.has_selected_variant() ||
+      call.get_cluster().get_rule_version() < RuleVersion::kRelease041) {
+    KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+      variant_ids.front() = request.find_instrument_id(data);
+      for (const Instrument& instrument : data.get_instruments()) {
+        if (instrument.symbol == request.symbol) {
+          variant_ids.push_back(instrument.id);
+        }
       }
-    }
-    if (const Instrument* instrument = data.find_instrument(symbol)) {
-      variant_ids.front() = instrument->id;
-    } else if (type == EventType::kSymbolRestricted && !is_restricted) {
-      variant_ids.front() = variant_ids.back();
-    }
-  }));
+    }));
+  }
   const std::size_t variant_index = call.select_variant(variant_ids.size());
   if (variant_index > 0) {
     call.restrict_to_repeat();
   }
-  const InstrumentId instrument_id = variant_ids[variant_index];
+  return variant_ids[variant_index];
+}
+
+/// `type` is kSymbolRestricted or kMassCancelOrdered.
+ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restricted = false) {
+  const SymbolRequest request{
+      .symbol = call.get_value<Symbol>("symbol"), .type = type, .is_restricted = is_restricted};
+  const auto instrument_id = select_instrument_variant(call, request);
+  KESTREL_RETURN_IF_ERROR(instrument_id);
   const AccountId account_id = call.get_account_id();
-  if (instrument_id == kNoInstrument) {
-    const UnknownSymbolRequest body{.symbol = symbol, .type = type, .is_restricted = is_restricted};
-    return call.submit_request(
-        {.event = make_event(EventType::kSymbolRestricted, account_id, body)},
-        fmt::format("account {}, instrument {}", account_id, trim_text(symbol)));
-  }
-  return submit_event(
-      call, type == EventType::kSymbolRestricted
-                ? make_event(type, account_id, SymbolRestriction{instrument_id, is_restricted})
-                : make_event(type, account_id, MassCancelOrder{instrument_id}));
+  return call.submit_request(
+      {.event = request.to_event(account_id, *instrument_id)},
+      fmt::format("account {}, instrument {}", account_id, trim_text(request.symbol)));
 }
 
 }  // namespace

@@ -86,6 +86,7 @@ class Call : public Arguments {
     submission_.has_next_variant = variant_index_ + 1 < variant_count;
     return variant_index_++;
   }
+  [[nodiscard]] bool has_selected_variant() const { return variant_index_ > 0; }
   /// Makes this variant only ask for the outcome of an earlier attempt with the same batch.
   void restrict_to_repeat() { submission_.is_repeat_only = true; }
   /// The result has a password or token of `subject`, which only the first caller's token gets.
