@@ -44,7 +44,21 @@ The break's control stops new orders, and its cancel follows at each engine as a
 | The owner's gateway cancels | It has the exact counts, but it can be paused or absent |
 | The admin node cancels after the reply | A break that completes after its command has timed out would cancel nothing |
 | Positions at the engine or the sequencer | A table update for each trade |
-| **The engines' usage reports, and the admin node's position if no event has followed it** | Chosen, and the only one built |
+| The admin node's position if no event has followed it, or else no room | Built first. It [canceled orders that fit](bugs/break_cancels_orders_that_fit.md) |
+| **The engines' usage reports, and the admin node's position with every later change** | Chosen |
+
+### An exact position
+
+The engine compares the open quantity with the position of the same instant. That position has three parts, which meet without a gap:
+
+| Part | From | Until |
+|---|---|---|
+| The admin node's read: an account service's snapshot, corrected by the journal | The day's start | The dry run of the break, whose reply names a sequence |
+| The sequencer's count | That sequence | The engine's `BreakReport`, which is in order with its trades |
+| The engine's count | The break | The `BreakCancel` |
+
+These lost on paper. Refusing a read that an event has followed never ends for a busy account. A read after the break's order needs the admin node to survive.
+A decision at the sequencer, from an open quantity that the engine reports, cancels orders that have come to fit during the round trip.
 
 ## Cursors
 

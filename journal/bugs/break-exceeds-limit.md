@@ -13,5 +13,4 @@ and the engine compares the side's open quantity with what remains. The break's 
 
 Test: tests/cluster/test_limits_after_breaks.py. The simulator checks every confirmed break against the true exposures and positions.
 
-Cost: One more round trip to the engines for such a break. No group keeps positions, so an account with a position limit that has an event during the command,
-or over a million in the day, loses that side's orders in the instrument even if they fit. That is [an open bug](break_cancels_orders_that_fit.md).
+Cost: One more round trip to the engines for such a break. The first version [canceled orders that fit](break_cancels_orders_that_fit.md).

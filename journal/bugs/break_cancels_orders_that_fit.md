@@ -1,15 +1,20 @@
 # A break cancels orders that are far below a position limit
 
-Status: open. A regression of the fix of [break-exceeds-limit](break-exceeds-limit.md), under rule version 4.
+Status: fixed under rule version 4. A regression of the fix of [break-exceeds-limit](break-exceeds-limit.md).
 
-Found by: a model tester.
+Found by: two model testers.
 
-Symptom: An account with `--max-short 1000000` rests a sell of 1 share, and does not trade. Its buys are broken concurrently, or it has a login or a deposit during one break. The sell is canceled with `S`.
-Serial breaks of an account without other events keep it.
+Symptom: An account with `--max-short 1000000` rests a sell of 1 share. Its buys are broken concurrently, or it has a trade, a login or a deposit during one break, or it has had over 2^20 events in the day.
+The sell is canceled with `S`.
 
-Cause: `compute_max_open_quantity` treats the position that the admin node read as unknown after any event of the account, and `MassCanceler::cancel_after_break` after any later break.
+Cause: No group keeps positions. The admin node read one from the journal, and the sequencer and the engine permitted no open quantity if any event of the account had followed that read.
 
-Fix: None was attempted. Both checks need the account's newest execution that is not a break, and the sequencer needs the quantities of the breaks since the read. Neither group keeps these.
-Without the two checks, an order could stay above the limit.
+Fix: Each change since the read is [counted](../trade-breaks.md#an-exact-position). The read starts from an account service's snapshot, and has no limit of events.
+If the account has a limit that the admin node did not see, the break is `unavailable` until its repeat has read the position.
 
-Test: `test_deposit_during_a_break_keeps_the_orders_below_a_position_limit` in tests/cluster/test_limits_after_breaks.py, expected to fail. No test has the concurrent breaks.
+A limit that is set after the break's order, like an activation after it, counts as following the break, and cancels nothing. If no account service has the position and the day's journal is trimmed, nothing has it, and the side is canceled.
+
+Test: tests/cluster/test_limits_after_breaks.py. The simulator's model engine decides each such cancel from the true position, and checks the limit that the sequencer sends.
+
+Cost: One more commit for a break of an account with a position limit. One branch for each match at the engine, and for each batch of trades at the sequencer. While a count runs, each match costs two searches of a small map;
+after a command that was abandoned before its break, the sequencer's count runs until the next `day start`.

@@ -1,5 +1,8 @@
 #include "admin/cluster_access.h"
 
+#include <thread>
+
+#include "admin/actions/request_id.h"
 #include "config/genesis_file.h"
 #include "io/event_loop.h"
 #include "stream/client/range_fetcher.h"
@@ -70,6 +73,16 @@ std::shared_ptr<PendingReply> ClusterAccess::submit_batch(const RequestKey& key,
     result->set_reply({.status = RequestStatus::kUnavailable});
   }
   return result;
+}
+
+AdminReply ClusterAccess::submit_and_wait(std::span<const AdminRequest> batch) {
+  constexpr Duration kReplyPollInterval = 2ms;
+  const auto pending = submit_batch(make_request_key(generate_request_id()), batch, {});
+  const MonotonicTime deadline = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+  while (!pending->get_reply() && read_clocks().monotonic < deadline) {
+    std::this_thread::sleep_for(kReplyPollInterval);
+  }
+  return pending->get_reply().value_or(AdminReply{.status = RequestStatus::kUnavailable});
 }
 
 void ClusterAccess::release_audit_rows(std::span<const AuditRowKey> keys) {

@@ -52,6 +52,8 @@ class ClusterAccess {
   [[nodiscard]] std::shared_ptr<PendingReply> submit_batch(const RequestKey& key,
                                                            std::span<const AdminRequest> batch,
                                                            std::string_view audit_row);
+  /// For a preparatory request, which has no audit row. Returns the final reply, or kUnavailable.
+  [[nodiscard]] AdminReply submit_and_wait(std::span<const AdminRequest> batch);
   void release_audit_rows(std::span<const AuditRowKey> keys);
   /// Does not wait. As AdminNode::request_action_time.
   [[nodiscard]] std::future<std::optional<LogTime>> request_action_time();

@@ -65,6 +65,7 @@ enum class SectionTag : std::uint32_t {
   kScanBudgets = 171,         // Of an engine.
   kInstrumentJobs = 172,      // Of an engine.
   kUnfinishedWork = 173,      // Of an engine.
+  kPositionChanges = 174,     // Of an engine.
   kBreakChecks = 152,         // Of the sequencer.
   kUnfinishedCommands = 153,  // Of the sequencer.
   kUnpricedTrades = 154,      // Of the sequencer.
@@ -96,6 +97,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kScanBudgets:
     case SectionTag::kInstrumentJobs:
     case SectionTag::kUnfinishedWork:
+    case SectionTag::kPositionChanges:
     case SectionTag::kBreakChecks:
     case SectionTag::kUnfinishedCommands:
     case SectionTag::kUnpricedTrades:

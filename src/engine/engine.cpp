@@ -243,6 +243,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   }
   jobs_.save_selections(checkpoint);
   save_optional_section(checkpoint, SectionTag::kUnfinishedWork, unfinished_work_);
+  save_optional_section(checkpoint, SectionTag::kPositionChanges, matcher_.get_position_changes());
   save_optional_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_);
 }
 
@@ -279,6 +280,7 @@ void Engine::load_state(Bytes& checkpoint) {
   if (!try_load_section(checkpoint, SectionTag::kUnfinishedWork, unfinished_work_)) {
     unfinished_work_.clear();
   }
+  load_optional_section(checkpoint, SectionTag::kPositionChanges, matcher_.get_position_changes());
   if (!try_load_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_)) {
     scan_budgets_.clear();
   }
@@ -803,6 +805,9 @@ void Engine::apply_event(const StreamEvent& event) {
     case EventType::kLoginDisabled:
       return apply_control(event.account_id, event.sequence);
     case EventType::kBreakOrdered:
+      if (event.sequence == Sequence{}) {
+        return matcher_.get_position_changes().start_count(event.get_body<PositionChanges::Key>());
+      }
       return break_trade(event.get_body<BreakOrder>());
     case EventType::kLastPriceSet:
       if (const auto change = event.get_body<LastPriceChange>();

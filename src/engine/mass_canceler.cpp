@@ -96,10 +96,16 @@ void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected
 }
 
 void MassCanceler::cancel_after_break(AccountIndex account_index, const BreakCancel& cancel) {
-  const bool is_position_known =
-      accounts_.read_account(account_index).last_match_number == cancel.break_number;
+  const std::int64_t change = matcher_.get_position_changes().finish_count(
+      {.account_id = accounts_.read_account(account_index).account_id,
+       .instrument_id = cancel.instrument_id,
+       .match_number = cancel.match_number});
+  if (cancel.max_quantity == BreakCancel::kUnlimited) {
+    return;
+  }
   steps_.add_step([=, this, index = orders_.get_account_orders(account_index).list.get_first(),
-                   free_quantity = is_position_known ? cancel.max_quantity : 0]() mutable {
+                   free_quantity = std::max<std::int64_t>(
+                       0, cancel.max_quantity + (cancel.is_buy ? -change : change))]() mutable {
     if (index == kNoOrder) {
       return true;
     }

@@ -168,6 +168,12 @@ void Matcher::execute_match(Order& maker, const Taker& taker) {
                                                .taker = make_party(taker_account, taker)};
   last_trades_.record_trade(maker.instrument_id, terms.price);
   match_count_.add();
+  if (!position_changes_.is_empty()) [[unlikely]] {
+    const std::int64_t quantity = terms.quantity;
+    position_changes_.add_match(maker.instrument_id, maker_account.account_id,
+                                taker_account.account_id,
+                                is_buy(maker.side) ? quantity : -quantity);
+  }
 }
 
 // The response releases the price improvement, so the trade report never changes the exposure.

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/position_changes.h"
 #include "engine/account_table.h"
 #include "engine/auction_book.h"
 #include "engine/feed_writer.h"
@@ -97,6 +98,10 @@ class Matcher {
     return MatchNumber{last_match_number_};
   }
 
+  /// They have a checkpoint section of their own.
+  [[nodiscard]] PositionChanges& get_position_changes() { return position_changes_; }
+  [[nodiscard]] const PositionChanges& get_position_changes() const { return position_changes_; }
+
   void save_state(CheckpointWriter& checkpoint) const {
     save_field(checkpoint, last_match_number_);
   }
@@ -145,6 +150,7 @@ class Matcher {
   StepQueue& steps_;
   Metric& match_count_;
   std::uint64_t last_match_number_;
+  PositionChanges position_changes_;
 };
 
 /// Returns the value above which this engine's match numbers and order references start.

@@ -1,5 +1,7 @@
 #include "engine/trade_breaker.h"
 
+#include "wire/break_context.h"
+
 namespace kestrel {
 
 void TradeBreaker::break_trade(const BreakOrder& order, WallTime time) {
@@ -10,6 +12,15 @@ void TradeBreaker::break_trade(const BreakOrder& order, WallTime time) {
     break_execution(event.account_id, event.get_body<TradeBreak>());
   }
   feed_.break_trade(order.instrument_id, order.match_number);
+  PositionChanges& changes = matcher_.get_position_changes();
+  changes.add_match(order.instrument_id, order.buyer.account_id, order.seller.account_id,
+                    -std::int64_t{order.quantity});
+  for (const BreakOrder::Party party : {order.buyer, order.seller}) {
+    // The sequencer counts through `report`.
+    if (const auto key = make_position_key(order, party.account_id); changes.has_count(key)) {
+      changes.start_count(key);
+    }
+  }
 }
 
 void TradeBreaker::break_execution(AccountId account_id, const TradeBreak& execution) {

@@ -92,6 +92,7 @@ struct SectionCarryover {
     case kBookJobs:
     case kInstrumentJobs:
     case kUnfinishedWork:
+    case kPositionChanges:
     case kScanBudgets:
     case kFeed:
     // Every group's sections.

@@ -163,7 +163,7 @@ void AdminProcessor::on_command_applied(NodeId engine, const CommandApplied& con
 void AdminProcessor::on_break_report(const BreakReport& report) {
   CompletedRequest request = breaks_.complete_break(report.order.match_number);
   const Sequence order_sequence = request.sequence;
-  break_checks_.begin_checks(state_, actions_.commit_break(request, report),
+  break_checks_.begin_checks(state_, report.order, actions_.commit_break(request, report),
                              select_first_engines(state_.get_market().engine_count), commands_);
   request_log_.add_request(request, /*keeps_min_count=*/request.refused_index != 0);
   commands_.extend_replies(order_sequence, request);
@@ -448,6 +448,7 @@ void AdminProcessor::prepare_market_open(std::size_t index) {
   }
   if (!actions_.reset_for_new_day(index, active_->market_open.get_body<MarketState>())) {
     breaks_.start_day();
+    break_checks_.start_day();
     actions_.commit_event(active_->outcome, active_->market_open);
     complete_active_request(kOk);
   }
@@ -535,6 +536,10 @@ void AdminProcessor::admit_request() {
   } else if (state_.get_rule_version() >= RuleVersion::kRelease041 &&
              active_->batch[0].event.type == EventType::kLastPriceSet) {
     begin_phase(&AdminProcessor::adopt_old_price);
+  } else if (state_.get_rule_version() >= RuleVersion::kRelease041 &&
+             active_->batch[0].event.type == EventType::kBreakOrdered &&
+             active_->batch[0].is_dry_run) {
+    start_position_counts(active_->batch[0].event.get_body<BreakOrder>());
   } else if (active_->batch.size() > 1 && !has_break_context()) {
     active_->dry_run = std::make_unique<DryRun>(state_);
     const bool lists_refusals = state_.get_rule_version() >= RuleVersion::kRelease041 &&
@@ -683,20 +688,38 @@ bool AdminProcessor::has_break_context() const {
 }
 
 void AdminProcessor::begin_break(const StreamEvent& event) {
-  const MatchNumber match_number = event.get_body<BreakOrder>().match_number;
-  if (const RequestStatus status = breaks_.check_match(match_number); status != kOk) {
+  const auto order = event.get_body<BreakOrder>();
+  if (const RequestStatus status = breaks_.check_match(order.match_number); status != kOk) {
     return complete_active_request(status);
+  }
+  // A request without a context was sent before the activation.
+  const auto context =
+      has_break_context() ? active_->batch[1].event.get_body<BreakContext>() : BreakContext{};
+  if (!break_checks_.has_positions(state_, order, context)) {
+    return refuse_active_request(kUnavailable);  // A repeat of the command reads them.
   }
   CompletedRequest& outcome = active_->outcome;
   outcome.request_date = request_log_.select_storage_date(outcome, get_date(active_->time.wall));
+  break_checks_.prepare_checks(order, context, commands_);
   actions_.commit_event(outcome, event);
-  if (has_break_context()) {  // Otherwise it was sent before the activation, and counts as such.
-    const auto context = active_->batch[1].event.get_body<BreakContext>();
-    actions_.link_broken_trade(event.get_body<BreakOrder>(), context);
-    break_checks_.add_context(match_number, context);
+  if (has_break_context()) {
+    actions_.link_broken_trade(order, context);
   }
-  breaks_.add_pending_break(match_number, outcome);
+  breaks_.add_pending_break(order.match_number, outcome);
   commands_.reply_when_applied(active_->peer, outcome, false);
+  end_active_request();
+}
+
+// It stores no outcome.
+void AdminProcessor::start_position_counts(const BreakOrder& order) {
+  const auto event = validate_admin_request(active_->batch[0], state_);
+  const RequestStatus status = event ? breaks_.check_match(order.match_number) : event.error();
+  const auto sequence = status == kOk ? break_checks_.start_counts(state_, order) : std::nullopt;
+  if (!sequence) {
+    return refuse_active_request(status == kOk ? kUnavailable : status);
+  }
+  channels_.send_message(
+      active_->peer, AdminReply{.request_id = active_->outcome.request_id, .sequence = *sequence});
   end_active_request();
 }
 

@@ -44,6 +44,7 @@ class AdminProcessor {
   [[nodiscard]] const EngineCommands& get_engine_commands() const { return commands_; }
   [[nodiscard]] EngineSets& get_engine_sets() { return actions_.get_engine_sets(); }
   [[nodiscard]] RetainedCredits& get_retained_credits() { return actions_.get_retained_credits(); }
+  [[nodiscard]] BreakChecks& get_break_checks() { return break_checks_; }
   void on_usage_report(NodeId engine, const UsageReport& report) {
     actions_.on_usage_report(engine, report);
     break_checks_.on_usage_report(state_, static_cast<EngineId>(engine.index), report, commands_);
@@ -128,6 +129,7 @@ class AdminProcessor {
   void begin_withdrawal(const StreamEvent& event);
   [[nodiscard]] bool has_break_context() const;
   void begin_break(const StreamEvent& event);
+  void start_position_counts(const BreakOrder& order);
   void complete_request(NodeId peer, CompletedRequest request, std::size_t refused_index = 0);
   void complete_active_request(RequestStatus status, std::size_t refused_index = 0);
   void refuse_active_request(RequestStatus status);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sequencer/trade_breaks.h"
+
 namespace kestrel {
 namespace {
 
@@ -11,52 +13,119 @@ void send_cancel(AccountId account_id, const BreakCancel& cancel, EngineMask eng
   commands.repeat_event(make_event(EventType::kMassCancelOrdered, account_id, cancel), engines);
 }
 
-/// Returns the open quantity that `max_position` permits to the side opposite to `event`'s
-/// execution, or 0 if the position is unknown.
-std::uint64_t compute_max_open_quantity(const StreamEvent& event, const BreakContext& context,
-                                        std::uint32_t max_position) {
-  const auto execution = event.get_body<TradeBreak>();
-  const bool is_buyer = is_buy(execution.side);
-  const std::int64_t position = is_buyer ? context.buyer_position : context.seller_position;
-  if (position == BreakContext::kUnknownPosition ||
-      event.previous_sequence > context.position_sequence) {
-    return 0;
+std::int64_t get_read_position(const BreakContext& context, bool is_buyer) {
+  return is_buyer ? context.buyer_position : context.seller_position;
+}
+
+AccountId get_account_id(const BreakOrder& order, bool is_buyer) {
+  return (is_buyer ? order.buyer : order.seller).account_id;
+}
+
+/// A self-trade has made no room, and a market that is not open has no order.
+bool may_exceed_limits(const ExchangeState& state, const BreakOrder& order) {
+  return state.get_rule_version() >= RuleVersion::kRelease041 &&
+         state.get_market().phase == MarketPhase::kOpen &&
+         order.buyer.account_id != order.seller.account_id;
+}
+
+/// Returns the limit of the side for which the buyer's or the seller's execution has made room.
+std::optional<std::int64_t> find_max_position(const ExchangeState& state, const BreakOrder& order,
+                                              bool is_buyer) {
+  const PositionLimit* const limit = state.get_risk_settings().find_position_limit(
+      get_account_id(order, is_buyer), order.instrument_id);
+  if (limit == nullptr || !may_exceed_limits(state, order)) {
+    return std::nullopt;
   }
-  return std::max<std::int64_t>(
-      0, std::int64_t{max_position} + (is_buyer ? position : -position) - execution.quantity);
+  const std::uint32_t max_position = is_buyer ? limit->max_short : limit->max_long;
+  return max_position == PositionLimit::kUnlimited ? std::nullopt : std::optional{max_position};
 }
 
 }  // namespace
 
-void BreakChecks::begin_checks(const ExchangeState& state, std::span<const StreamEvent, 2> events,
-                               EngineMask engines, EngineCommands& commands) {
-  const auto entry = contexts_.extract(events[0].get_body<TradeBreak>().get_match_number());
-  const BreakContext context = entry ? entry.mapped() : BreakContext{};
-  // A self-trade has made no room.
-  if (state.get_rule_version() < RuleVersion::kRelease041 ||
-      state.get_market().phase != MarketPhase::kOpen ||
-      events[0].account_id == events[1].account_id) {
+std::optional<Sequence> BreakChecks::start_counts(const ExchangeState& state,
+                                                  const BreakOrder& order) {
+  if (!contexts_.contains(order.match_number)) {
+    if (contexts_.size() >= TradeBreaks::kMaxBreakCount) {
+      return std::nullopt;
+    }
+    contexts_[order.match_number].position_sequence = state.get_last_sequence();
+    for (const bool is_buyer : {true, false}) {
+      position_changes_.start_count(make_position_key(order, get_account_id(order, is_buyer)));
+    }
+  }
+  return contexts_.at(order.match_number).position_sequence;
+}
+
+bool BreakChecks::has_counts(const BreakOrder& order, const BreakContext& context) const {
+  const auto entry = contexts_.find(order.match_number);
+  return entry != contexts_.end() && entry->second.position_sequence == context.position_sequence;
+}
+
+bool BreakChecks::has_positions(const ExchangeState& state, const BreakOrder& order,
+                                const BreakContext& context) const {
+  return std::ranges::all_of(std::array{true, false}, [&](bool is_buyer) {
+    return !find_max_position(state, order, is_buyer) ||
+           (has_counts(order, context) &&
+            get_read_position(context, is_buyer) != BreakContext::kUnreadPosition);
+  });
+}
+
+void BreakChecks::prepare_checks(const BreakOrder& order, const BreakContext& context,
+                                 EngineCommands& commands) {
+  if (!has_counts(order, context)) {
     return;
   }
+  contexts_[order.match_number] = context;
+  for (const bool is_buyer : {true, false}) {
+    if (get_read_position(context, is_buyer) != BreakContext::kUnreadPosition) {
+      commands.repeat_event(make_event(EventType::kBreakOrdered, kNoAccount,
+                                       make_position_key(order, get_account_id(order, is_buyer))),
+                            make_engine_mask(get_engine_id(order.match_number)));
+    }
+  }
+}
+
+void BreakChecks::add_trades(Bytes trades) {
+  while (const auto trade = consume_value<Trade>(trades)) {
+    const std::int64_t quantity = trade->quantity;
+    position_changes_.add_match(trade->instrument_id, trade->maker.account_id,
+                                trade->taker.account_id,
+                                is_buy(trade->maker_side) ? quantity : -quantity);
+  }
+}
+
+// A limit that was set after the break's order has no position, and counts as set after the break.
+void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& order,
+                               std::span<const StreamEvent, 2> events, EngineMask engines,
+                               EngineCommands& commands) {
+  position_changes_.add_match(order.instrument_id, order.buyer.account_id, order.seller.account_id,
+                              -std::int64_t{order.quantity});
+  const auto entry = contexts_.extract(order.match_number);
+  const BreakContext context = entry ? entry.mapped() : BreakContext{};
   for (const StreamEvent& event : events) {
-    const auto execution = event.get_body<TradeBreak>();
-    BreakCancel cancel{.is_buy = !is_buy(execution.side), .sequence = events[1].sequence};
-    if (state.find_ledger(event.account_id)->is_net()) {
+    const bool is_buyer = is_buy(event.get_body<TradeBreak>().side);
+    BreakCancel cancel{.is_buy = !is_buyer, .sequence = events[1].sequence};
+    if (may_exceed_limits(state, order) && state.find_ledger(event.account_id)->is_net()) {
       measurements_[event.sequence] = {
           .cancel = cancel, .engines = engines, .awaited_engines = engines};
     }
-    const PositionLimit* const limit =
-        state.get_risk_settings().find_position_limit(event.account_id, execution.instrument_id);
-    const std::uint32_t max_position = limit == nullptr ? PositionLimit::kUnlimited
-                                       : cancel.is_buy  ? limit->max_long
-                                                        : limit->max_short;
-    if (max_position != PositionLimit::kUnlimited) {
-      cancel.instrument_id = execution.instrument_id;
-      cancel.max_quantity = compute_max_open_quantity(event, context, max_position);
-      cancel.break_number = execution.break_number;
-      send_cancel(event.account_id, cancel, make_engine_mask(get_engine_id(execution.break_number)),
-                  commands);
+    const std::int64_t change =
+        position_changes_.finish_count(make_position_key(order, event.account_id));
+    const std::int64_t read_position = get_read_position(context, is_buyer);
+    if (read_position == BreakContext::kUnreadPosition) {
+      continue;
     }
+    cancel.instrument_id = order.instrument_id;
+    cancel.match_number = order.match_number;
+    if (const auto max_position = find_max_position(state, order, is_buyer); !max_position) {
+      cancel.max_quantity = BreakCancel::kUnlimited;
+    } else if (read_position == BreakContext::kTrimmedPosition) {
+      cancel.max_quantity = INT64_MIN / 2;  // No later execution makes room.
+    } else {
+      cancel.max_quantity = *max_position + (is_buyer ? 1 : -1) * (read_position + change);
+    }
+    send_cancel(event.account_id, cancel, make_engine_mask(get_engine_id(order.match_number)),
+                commands);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "core/serialization.h"
 #include "sequencer/engine_commands.h"
@@ -14,24 +15,43 @@ namespace kestrel {
 /// break's reply waits for that. It is empty before RuleVersion::kRelease041.
 ///
 /// Each check follows the break's control at the engines, after which only orders that respect the
-/// limit are accepted. See journal/trade-breaks.md.
+/// limit are accepted. A position is the sum of an admin node's read, this class's count from that
+/// read to the break, and the engine's count from the break to the check. See
+/// journal/trade-breaks.md.
 class BreakChecks {
  public:
-  /// The break of `match_number` is ordered.
-  void add_context(MatchNumber match_number, const BreakContext& context) {
-    contexts_.emplace(match_number, context);
-  }
-  /// `events` are the break's kTradeBroken events, and are forwarded to `engines`.
-  void begin_checks(const ExchangeState& state, std::span<const StreamEvent, 2> events,
-                    EngineMask engines, EngineCommands& commands);
+  /// Serves make_position_count_request. Returns the sequence after which the count has started,
+  /// or std::nullopt if as many counts are in progress as a day can have breaks.
+  [[nodiscard]] std::optional<Sequence> start_counts(const ExchangeState& state,
+                                                     const BreakOrder& order);
+  /// Returns whether `context` gives a position for each limit that the break could exceed.
+  [[nodiscard]] bool has_positions(const ExchangeState& state, const BreakOrder& order,
+                                   const BreakContext& context) const;
+  /// The kBreakOrdered of `order` is the next command of its engine.
+  void prepare_checks(const BreakOrder& order, const BreakContext& context,
+                      EngineCommands& commands);
+  /// `trades` are consecutive Trade messages, which have been sequenced.
+  void add_trades(Bytes trades);
+  /// `events` are the kTradeBroken events of `order`, and are forwarded to `engines`.
+  void begin_checks(const ExchangeState& state, const BreakOrder& order,
+                    std::span<const StreamEvent, 2> events, EngineMask engines,
+                    EngineCommands& commands);
   void on_usage_report(const ExchangeState& state, EngineId engine_id, const UsageReport& report,
                        EngineCommands& commands);
 
+  /// No break is pending. Drops the counts that no break has followed.
+  void start_day() {
+    contexts_.clear();
+    position_changes_ = {};
+  }
+
   [[nodiscard]] bool is_empty() const { return contexts_.empty() && measurements_.empty(); }
   void save_state(CheckpointWriter& checkpoint) const {
-    save_fields(checkpoint, contexts_, measurements_);
+    save_fields(checkpoint, contexts_, position_changes_, measurements_);
   }
-  void load_state(Bytes& checkpoint) { load_fields(checkpoint, contexts_, measurements_); }
+  void load_state(Bytes& checkpoint) {
+    load_fields(checkpoint, contexts_, position_changes_, measurements_);
+  }
 
  private:
   /// Of one side of a net account.
@@ -42,7 +62,11 @@ class BreakChecks {
     MoneyCounter counter;  // The sum of the side's reported counters.
   };
 
-  std::map<MatchNumber, BreakContext> contexts_;  // Of the pending breaks.
+  [[nodiscard]] bool has_counts(const BreakOrder& order, const BreakContext& context) const;
+
+  /// Of the matches in `position_changes_`. It has the positions once the break is ordered.
+  std::map<MatchNumber, BreakContext> contexts_;
+  PositionChanges position_changes_;
   std::map<Sequence, Measurement> measurements_;  // By kTradeBroken event.
 };
 

@@ -286,6 +286,9 @@ std::size_t Sequencer::apply_trades(Bytes messages) {
   if (RetainedCredits& credits = admin_.get_retained_credits(); !credits.is_empty()) [[unlikely]] {
     credits.exclude_trades(state_, static_cast<EngineId>(command_peer_.index), messages.first(end));
   }
+  if (BreakChecks& checks = admin_.get_break_checks(); !checks.is_empty()) [[unlikely]] {
+    checks.add_trades(messages.first(end));
+  }
   return end;
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "core/position_changes.h"
 #include "wire/sequencer_messages.h"
 
 // What a trade break needs besides its BreakOrder, under RuleVersion::kRelease041.
@@ -11,7 +12,8 @@ namespace kestrel {
 /// What an admin node has read in the trade journal. It is the body of a second request in the
 /// batch of a kBreakOrdered; see is_break_context.
 struct BreakContext {
-  static constexpr std::int64_t kUnknownPosition = INT64_MIN;
+  static constexpr std::int64_t kUnreadPosition = INT64_MIN;       // The account has no limit.
+  static constexpr std::int64_t kTrimmedPosition = INT64_MIN + 1;  // No node has its executions.
 
   /// The day's newest earlier match of the instrument that was not broken then; 0 for none.
   MatchNumber previous_number{};
@@ -21,26 +23,45 @@ struct BreakContext {
   /// The sequencer lacked the instrument's last match number, and no later match was unbroken.
   Flag is_last_match = false;
   std::uint16_t padding = 0;
-  Sequence position_sequence{};
+  Sequence position_sequence{};  // From the reply to make_position_count_request.
   /// Each account's net quantity of the instrument at `position_sequence`.
-  std::int64_t buyer_position = kUnknownPosition;
-  std::int64_t seller_position = kUnknownPosition;
+  std::int64_t buyer_position = kUnreadPosition;
+  std::int64_t seller_position = kUnreadPosition;
 
   [[nodiscard]] AdminRequest make_request() const {
     return {.event = make_event(EventType::kTradeBroken, kNoAccount, *this)};
   }
 };
 
+/// The dry run of a break makes the sequencer count the changes of both accounts' positions. A kOk
+/// reply has the sequence after which it counts, which is the same for each dry run of the match.
+[[nodiscard]] inline AdminRequest make_position_count_request(const BreakOrder& order) {
+  return {.is_dry_run = true, .event = make_event(EventType::kBreakOrdered, kNoAccount, order)};
+}
+
+/// Returns the key under which the break of `order` counts the position of one of its accounts. As
+/// the body of a kBreakOrdered that has no sequence, it makes the engine count from that break to
+/// the account's BreakCancel.
+[[nodiscard]] inline PositionChanges::Key make_position_key(const BreakOrder& order,
+                                                            AccountId account_id) {
+  return {.account_id = account_id,
+          .instrument_id = order.instrument_id,
+          .match_number = order.match_number};
+}
+
 /// The body of a kMassCancelOrdered that has no sequence. It cancels an account's buys or sells if
 /// their open quantity exceeds `max_quantity`. The engine answers with CommandProgress::kFinished.
 struct BreakCancel {
+  static constexpr std::int64_t kUnlimited = INT64_MAX;  // It only ends the engine's count.
+
   InstrumentId instrument_id = kNoInstrument;  // kNoInstrument selects all.
   Flag is_buy = false;
   std::array<std::uint8_t, 5> padding{};
   Sequence sequence{};  // Of the break's last event.
-  /// It counts as 0 unless `break_number` is the account's newest execution at the engine.
-  std::uint64_t max_quantity = 0;
-  MatchNumber break_number{};
+  /// At the break, and negative if the executions alone exceed the limit. The engine adds the
+  /// change of the position that it has counted since.
+  std::int64_t max_quantity = 0;
+  MatchNumber match_number{};  // The broken one.
 };
 
 }  // namespace kestrel

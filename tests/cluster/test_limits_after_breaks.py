@@ -1,12 +1,16 @@
 """Tests that no open order can execute past a net balance or a position limit after a break."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from kestrel_client import Executed
+from kestrel_client import BrokenTrade, Executed
 from support.cluster import kill_nodes
+from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
+from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
 OPPOSITE_SIDES = {"B": "S", "S": "B"}
 RESTING_PRICES = {"B": PRICE * 95 // 100, "S": PRICE * 105 // 100}
@@ -31,6 +35,17 @@ class Trader:
 
     def break_trade(self, match_number):
         self.desk.run_command("trades break --reason=error", match_number)
+
+    def interrupt_break(self, match_number, node_prefix="engine-0", source="sequencer"):
+        """Leave the break pending, with a fault on one link between its two groups."""
+        self.cluster.set_fault_rules(node_prefix, {"sources": [source], "drop": 1})
+        self._command = f"trades break --reason=error --request-id=break-1 {match_number}"
+        self._faulty_prefix = node_prefix
+        self.desk.run_command(f"{self._command} --timeout=2", expected_exit_code=2)
+
+    def finish_break(self):
+        self.cluster.set_fault_rules(self._faulty_prefix)
+        self.desk.run_command(self._command)
 
     def list_quantities(self):
         orders = self.desk.fetch_json("orders list --account-id=1")["orders"]
@@ -83,17 +98,76 @@ def test_break_cancels_the_side_that_it_puts_above_a_position_limit(
     assert trader.list_quantities() == expected_quantities
 
 
-@pytest.mark.xfail(reason="break_cancels_orders_that_fit: any event makes the position unknown",
-                   raises=pytest.fail.Exception, strict=True)
 def test_deposit_during_a_break_keeps_the_orders_below_a_position_limit(trader):
     trader.desk.apply_action("account set-position-limit 1 --max-short 1000000")
     match_number = trader.execute_match("B", 1)
     trader.rest_order("S", 1)
-    command = f"trades break --reason=error --request-id=break-1 {match_number}"
-    trader.cluster.set_fault_rules("engine-0", {"sources": ["sequencer"], "drop": 1})
-    trader.desk.run_command(f"{command} --timeout=2", expected_exit_code=2)
+    trader.interrupt_break(match_number)
     trader.desk.run_command("account deposit 1 1")
-    trader.cluster.set_fault_rules("engine-0")
-    trader.desk.run_command(command)
-    if trader.list_quantities() != [1]:
-        pytest.fail("the break canceled a sell of 1 share at max_short=1000000")
+    trader.finish_break()
+    assert trader.list_quantities() == [1]
+
+
+@pytest.mark.parametrize("quantity, expected_quantities", [(10, [10]), (11, [])])
+def test_concurrent_breaks_cancel_only_above_a_position_limit(
+        trader, quantity, expected_quantities):
+    trader.desk.apply_action("account set-position-limit 1 --max-short 10")
+    match_numbers = [trader.execute_match("B", 1) for _ in range(8)]
+    trader.rest_order("S", quantity)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(trader.break_trade, match_numbers))
+    assert trader.list_quantities() == expected_quantities
+
+
+@pytest.mark.parametrize("side, option", [("B", "--max-long"), ("S", "--max-short")])
+@pytest.mark.parametrize("is_applied", [False, True])
+@pytest.mark.parametrize("quantity, expected_quantities", [(12, [9]), (13, [])])
+def test_trades_and_failovers_during_a_break_count_toward_a_position_limit(
+        trader, side, option, is_applied, quantity, expected_quantities):
+    opposite_side = OPPOSITE_SIDES[side]
+    trader.desk.apply_action("account set-position-limit 1", option, 10)
+    match_number = trader.execute_match(opposite_side, 5)
+    trader.rest_order(opposite_side, 2)
+    trader.rest_order(side, quantity)
+    taker = open_session(trader.cluster, LARGE_ACCOUNT_IDS[0], 1, reports_breaks=True)
+    if is_applied:
+        trader.interrupt_break(match_number, "sequencer", "engine")
+        taker.expect_report(BrokenTrade)
+    else:
+        trader.interrupt_break(match_number)
+    taker.execute_order(2, side=side, price=RESTING_PRICES[opposite_side])
+    taker.execute_order(3, side=opposite_side, price=RESTING_PRICES[side])
+    kill_nodes([trader.cluster.find_leader(group) for group in ("sequencer", "engine-0")])
+    trader.cluster.start_nodes()
+    trader.finish_break()
+    assert trader.list_quantities() == expected_quantities
+
+
+def test_position_limit_that_is_set_during_a_break_cancels_nothing(trader):
+    match_number = trader.execute_match("B", 1)
+    trader.rest_order("S", 1)
+    trader.interrupt_break(match_number)
+    trader.desk.run_command("account set-position-limit 1 --max-short 10 --timeout=1",
+                            expected_exit_code=2)
+    trader.finish_break()
+    assert trader.list_quantities() == [1]
+
+
+@pytest.mark.parametrize("history", ["activation", "generation"])
+@pytest.mark.parametrize("quantity, expected_quantities", [(13, [13]), (14, [])])
+def test_position_at_a_break_has_the_executions_of_the_whole_day(
+        start_exchange, history, quantity, expected_quantities):
+    trader = Trader(start_exchange(f"max_rule_version={3 if history == 'activation' else 4}"))
+    trader.desk.apply_action("account set-position-limit 1 --max-short 10")
+    match_numbers = [trader.execute_match("B", size) for size in (3, 4, 5)]
+    if history == "activation":
+        set_max_rule_version(trader.cluster, 4)
+        wait_for_activation(trader.cluster, 4)
+    else:
+        trader.cluster.run_command("down")
+        start_new_generation(trader.cluster)
+        trader.session = open_session(trader.cluster, reports_breaks=True)
+    trader.rest_order("S", quantity)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(trader.break_trade, match_numbers[1:]))
+    assert trader.list_quantities() == expected_quantities

@@ -6,6 +6,7 @@
 
 #include "channel/time_reply_sender.h"
 #include "sequencer/admin_validation.h"
+#include "stream/positions.h"
 #include "wire/event_definitions.h"
 
 namespace kestrel::simulation {
@@ -135,6 +136,28 @@ void AdminClient::submit_break(const BreakOrder& order, const BreakContext& cont
   if (truth_.environment.scenario.genesis.rule_version < RuleVersion::kRelease041) {
     return submit_event(EventType::kBreakOrdered, kNoAccount, order);
   }
+  add_request({.batch = {make_position_count_request(order)}, .break_context = context});
+}
+
+void AdminClient::submit_counted_break(const BreakOrder& order, BreakContext context) {
+  if (truth_.get_last_sequence() < context.position_sequence) {
+    truth_.environment.scheduler.schedule_task(1ms,
+                                               [=, this] { submit_counted_break(order, context); });
+    return;
+  }
+  std::map<AccountId, PositionTable> positions;
+  for (const StreamEvent& event : truth_.events) {
+    if (event.sequence <= context.position_sequence) {
+      positions[event.account_id].apply_event(event);
+    }
+  }
+  const auto get_position = [&](BreakOrder::Party party) {
+    return positions[party.account_id].get_position(order.instrument_id).get_net_quantity();
+  };
+  if (context.position_sequence != Sequence{}) {
+    context.buyer_position = get_position(order.buyer);
+    context.seller_position = get_position(order.seller);
+  }
   add_request(
       {{{.is_continued = true, .event = make_event(EventType::kBreakOrdered, kNoAccount, order)},
         context.make_request()}});
@@ -253,6 +276,14 @@ void AdminClient::on_reply(const AdminReply& reply) {
     return;
   }
   Request& request = requests_.at(reply.request_id);
+  if (const AdminRequest& first = request.batch.front(); first.is_dry_run) {
+    request.is_answered = true;
+    if (auto context = std::exchange(request.break_context, std::nullopt)) {
+      context->position_sequence = reply.status == RequestStatus::kOk ? reply.sequence : Sequence{};
+      submit_counted_break(first.event.get_body<BreakOrder>(), *context);
+    }
+    return;
+  }
   const auto sequence =
       reply.status == RequestStatus::kOk ? std::optional{reply.sequence} : std::nullopt;
   truth_.environment.checks.require(

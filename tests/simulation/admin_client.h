@@ -45,6 +45,7 @@ class AdminClient {
   /// at `invalid_index` and change nothing.
   void submit_import(const std::vector<StreamEvent>& events,
                      std::optional<std::size_t> invalid_index, SuccessHandler on_success);
+  /// Adds the positions to `context`, as an admin node does.
   void submit_break(const BreakOrder& order, const BreakContext& context);
   /// Resends the newest request if it is unanswered, or else any request that has succeeded.
   void submit_duplicate();
@@ -67,9 +68,11 @@ class AdminClient {
     std::optional<RequestId> first_later_id;
     /// Requests that were unanswered at its submission.
     std::vector<RequestId> concurrent_ids;
+    std::optional<BreakContext> break_context;  // Of a break's dry run, until it is answered.
   };
 
   void add_request(Request request);
+  void submit_counted_break(const BreakOrder& order, BreakContext context);
   void queue_request(const Request& request);
   void add_kill_audit_row(RequestId request_id);
   void resend_unanswered_requests();

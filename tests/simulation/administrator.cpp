@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "stream/positions.h"
+#include "wire/trade_break.h"
 
 namespace kestrel::simulation {
 
@@ -425,11 +425,9 @@ void Administrator::change_firm() {
 /// The match is often recent, sometimes broken already, and sometimes of a day that has ended.
 void Administrator::break_trade() {
   std::vector<BreakOrder> orders;
-  std::map<AccountId, PositionTable> positions;
   std::uint32_t day_number = scenario_.genesis.market.day_number;
   for (std::size_t index = 0; index < truth_.events.size(); ++index) {
     const StreamEvent& event = truth_.events[index];
-    positions[event.account_id].apply_event(event);
     if (event.type == kMarketChanged) {
       day_number = event.get_body<MarketState>().day_number;
     } else if (event.type == kTradeReport &&
@@ -442,18 +440,13 @@ void Administrator::break_trade() {
     const std::size_t count =
         std::min<std::size_t>(random_.draw_value({2, 20, 200}), orders.size());
     const auto order = orders.rbegin() + static_cast<std::ptrdiff_t>(random_.draw_below(count));
-    BreakContext context{.position_sequence = truth_.get_last_sequence()};
+    BreakContext context;
     const auto previous = std::ranges::find(order + 1, orders.rend(), order->instrument_id,
                                             &BreakOrder::instrument_id);
     if (previous != orders.rend() && previous->day_number == order->day_number) {
       context.previous_number = previous->match_number;
       context.previous_price = previous->price;
     }
-    const auto get_position = [&](BreakOrder::Party party) {
-      return positions[party.account_id].get_position(order->instrument_id).get_net_quantity();
-    };
-    context.buyer_position = get_position(order->buyer);
-    context.seller_position = get_position(order->seller);
     client_.submit_break(*order, context);
   }
 }

@@ -6,6 +6,14 @@
 #include "wire/sequencer_messages.h"
 
 namespace kestrel::simulation {
+namespace {
+
+bool is_canceled_by(const TrueOrder& order, AccountId account_id, const BreakCancel& cancel) {
+  return order.account_id == account_id && is_buy(order.side) == cancel.is_buy &&
+         (cancel.instrument_id == kNoInstrument || cancel.instrument_id == order.instrument_id);
+}
+
+}  // namespace
 
 ModelEngine::ModelEngine(GroundTruth& truth, EngineId engine_id)
     : truth_{truth},
@@ -345,7 +353,7 @@ void ModelEngine::on_command(const StreamEvent& event) {
     apply_action(event.get_body<TradingAction>());
   } else if (event.type == EventType::kTradingRulesChanged) {
     phases_.change_rules(event.get_body<TradingRulesChange>());
-  } else if (event.type == EventType::kBreakOrdered) {
+  } else if (event.type == EventType::kBreakOrdered && event.sequence != Sequence{}) {
     break_trade(event.get_body<BreakOrder>());
     phases_.on_break(event.get_body<BreakOrder>().instrument_id);
   } else if (event.type == EventType::kLastPriceSet) {
@@ -648,7 +656,6 @@ void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_
                                 quantity, price};
   TrueAccount& account = truth_.accounts[order.account_id];
   account.executions.insert(execution);
-  last_match_numbers_[order.account_id] = execution.match_number;
   account.executed_value += price * quantity;
   account.net_executed_value += (is_buy(order.side) ? 1 : -1) * price * quantity;
   order.executed_quantity += quantity;
@@ -676,8 +683,10 @@ void ModelEngine::break_trade(const BreakOrder& order) {
             account_id)) {
       return;
     }
-    last_match_numbers_[account_id] = MatchNumber{last_match_number_};
     std::prev(last)->second.broken_quantity += order.quantity;
+    break_positions_[{account_id, order.match_number}] =
+        account.count_position(order.instrument_id, !is_buy, day_number_) -
+        sum_open_quantity(account_id, {.instrument_id = order.instrument_id, .is_buy = !is_buy});
     account.executed_value -= price * order.quantity;
     account.net_executed_value -= (is_buy ? 1 : -1) * price * order.quantity;
     account.breaks.push_back({.match_number = order.match_number,
@@ -693,21 +702,39 @@ void ModelEngine::break_trade(const BreakOrder& order) {
   }
 }
 
-void ModelEngine::cancel_after_break(AccountId account_id, const BreakCancel& cancel) {
-  const auto is_selected = [&](const TrueOrder& order) {
-    return order.account_id == account_id && is_buy(order.side) == cancel.is_buy &&
-           (cancel.instrument_id == kNoInstrument || cancel.instrument_id == order.instrument_id);
-  };
-  std::uint64_t quantity = 0;
+std::int64_t ModelEngine::sum_open_quantity(AccountId account_id, const BreakCancel& cancel) const {
+  std::int64_t quantity = 0;
   for (const TrueOrder* const order : resting_orders_) {
-    quantity += is_selected(*order) ? order->open_quantity : 0;
+    quantity += is_canceled_by(*order, account_id, cancel) ? order->open_quantity : 0;
   }
-  if (quantity >
-      (last_match_numbers_[account_id] == cancel.break_number ? cancel.max_quantity : 0)) {
+  return quantity;
+}
+
+// The true position decides, so a wrong count makes the engine differ from this model.
+bool ModelEngine::exceeds_position_limit(AccountId account_id, const BreakCancel& cancel) const {
+  if (cancel.max_quantity == BreakCancel::kUnlimited) {
+    return false;
+  }
+  const TrueAccount& account = truth_.accounts.at(account_id);
+  const std::int64_t max_position =
+      cancel.max_quantity + break_positions_.at({account_id, cancel.match_number});
+  const std::int64_t true_max_position =
+      account.find_ledger_at(cancel.sequence).get_max_position(cancel.instrument_id, cancel.is_buy);
+  truth_.environment.checks.require(
+      truth_.get_last_sequence() < cancel.sequence || max_position == true_max_position,
+      Check::kAccountLimit, "the break of match {} limits account {} to {} shares; expected {}",
+      cancel.match_number, account_id, max_position, true_max_position);
+  return account.count_position(cancel.instrument_id, cancel.is_buy, day_number_) > max_position;
+}
+
+void ModelEngine::cancel_after_break(AccountId account_id, const BreakCancel& cancel) {
+  if (sum_open_quantity(account_id, cancel) > 0 &&
+      (cancel.instrument_id == kNoInstrument || exceeds_position_limit(account_id, cancel))) {
     ++truth_.environment
           .coverage[cancel.instrument_id == kNoInstrument ? "sim_net_cancels_after_breaks"
                                                           : "sim_position_cancels_after_breaks"];
-    cancel_orders(is_selected);
+    cancel_orders(
+        [&](const TrueOrder& order) { return is_canceled_by(order, account_id, cancel); });
   }
 }
 

@@ -87,6 +87,9 @@ class ModelEngine {
   void execute_match(TrueOrder& maker, TrueOrder& taker, Quantity quantity, std::int64_t price);
   void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
   void break_trade(const BreakOrder& order);
+  [[nodiscard]] std::int64_t sum_open_quantity(AccountId account_id,
+                                               const BreakCancel& cancel) const;
+  [[nodiscard]] bool exceeds_position_limit(AccountId account_id, const BreakCancel& cancel) const;
   void cancel_after_break(AccountId account_id, const BreakCancel& cancel);
   void cancel_order(TrueOrder& order, Quantity remaining_quantity = 0);
   void cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected);
@@ -112,7 +115,8 @@ class ModelEngine {
   std::map<AccountId, Sequence> control_sequences_;
   std::map<InstrumentId, Sequence> instrument_control_sequences_;
   std::map<AccountId, Fence> fences_;
-  std::map<AccountId, MatchNumber> last_match_numbers_;  // Of an execution or a break.
+  /// After each break: the shares executed on the side that has lost room, less the other side's.
+  std::map<std::pair<AccountId, MatchNumber>, std::int64_t> break_positions_;
   std::map<InstrumentId, ModelAuction> auctions_;
   std::vector<TrueOrder*> resting_orders_;  // Oldest first.
 };

@@ -70,7 +70,8 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
         return EngineRecord{EngineRecordType::kCommand, engine_id, kNoGateway, kNoAccount,
                             Epoch{to_underlying(event.sequence)}};
       }
-      if (event.type == EventType::kMassCancelOrdered) {
+      if (event.type == EventType::kMassCancelOrdered &&
+          event.get_body<BreakCancel>().max_quantity != BreakCancel::kUnlimited) {
         EngineRecord record{EngineRecordType::kCommand, engine_id, kNoGateway, event.account_id};
         record.quantity = event.get_body<BreakCancel>().is_buy ? 1 : 0;
         return record;

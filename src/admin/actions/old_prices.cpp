@@ -3,7 +3,6 @@
 #include <mutex>
 #include <ranges>
 #include <set>
-#include <thread>
 
 #include "stream/positions.h"
 
@@ -13,7 +12,6 @@ namespace {
 constexpr std::uint64_t kPageSize = 65'536;
 /// If the sequencer has the prices of this many of the newest events, it has all.
 constexpr std::uint64_t kProbeEventCount = 1 << 22;
-constexpr Duration kReplyPollInterval = 2ms;
 
 /// Reads the journal backward. A process serves one generation, in which those trades never change.
 class PriceSearch {
@@ -101,17 +99,12 @@ class PriceSearch {
     if (batch.empty()) {
       return true;  // The probe has found no trade, and so shows nothing.
     }
-    const auto pending = cluster.submit_batch(make_request_key(generate_request_id()), batch, {});
-    const MonotonicTime deadline = read_clocks().monotonic + AdminNode::kSubmitTimeout;
-    while (!pending->get_reply() && read_clocks().monotonic < deadline) {
-      std::this_thread::sleep_for(kReplyPollInterval);
-    }
-    const auto reply = pending->get_reply();
-    if (!reply || reply->status != RequestStatus::kOk) {
+    const AdminReply reply = cluster.submit_and_wait(batch);
+    if (reply.status != RequestStatus::kOk) {
       return make_api_error(
           kUnavailable, "the sequencer has not confirmed the last prices from before the upgrade");
     }
-    return reply->sequence != Sequence{};
+    return reply.sequence != Sequence{};
   }
 
   std::mutex mutex_;

@@ -531,6 +531,20 @@ void ClusterReader::send_to_sequencers(MessageKind kind, Bytes request, Bytes bo
   }
 }
 
+ApiResult<std::optional<PositionSnapshot>> ClusterReader::fetch_position_snapshot(
+    AccountId account_id) {
+  PositionFetcher fetcher{context_};
+  std::optional<PositionSnapshot> result;
+  fetcher.start_query(account_id, [&](std::optional<PositionSnapshot> snapshot) {
+    result = std::move(snapshot);
+    progress_ = Progress::kComplete;
+  });
+  return run_exchange(kAccountServiceName, std::bind_front(&PositionFetcher::on_poll, &fetcher),
+                      MessageKind::kPositionReply,
+                      std::bind_front(&PositionFetcher::on_reply, &fetcher))
+      .map([&] { return std::move(result); });
+}
+
 ApiResult<TradeLookupReply> ClusterReader::look_up_trades(TradeLookup lookup,
                                                           Sequence min_sequence) {
   lookup.tag = ++last_tag_;

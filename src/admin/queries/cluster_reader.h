@@ -8,6 +8,7 @@
 #include "stream/client/account_fetcher.h"
 #include "stream/client/chain_walker.h"
 #include "stream/client/ledger_transfer.h"
+#include "stream/client/position_fetcher.h"
 #include "stream/client/reference_loader.h"
 #include "wire/engine_progress.h"
 #include "wire/exposure_messages.h"
@@ -108,6 +109,10 @@ class ClusterReader {
   [[nodiscard]] ApiResult<AccountPage> fetch_account_page(const AccountRequest& request);
   /// As fetch_account_page, but then returns a page with `is_trimmed`.
   [[nodiscard]] ApiResult<AccountPage> try_fetch_account_page(const AccountRequest& request);
+
+  /// Returns std::nullopt if no account service supplies them promptly. Requires rule version 4.
+  [[nodiscard]] ApiResult<std::optional<PositionSnapshot>> fetch_position_snapshot(
+      AccountId account_id);
 
   /// The reply reflects at least `min_sequence`. Requires rule version 4.
   [[nodiscard]] ApiResult<TradeLookupReply> look_up_trades(TradeLookup lookup,

@@ -7,9 +7,6 @@
 namespace kestrel::admin {
 namespace {
 
-/// A busier account has traded again by the end of the read, which makes its position useless.
-constexpr std::uint64_t kMaxPositionEventCount = 1 << 20;
-
 SequenceRange intersect_ranges(SequenceRange left, SequenceRange right) {
   return {std::max(left.after, right.after), std::min(left.last, right.last)};
 }
@@ -145,8 +142,8 @@ ApiResult<bool> DayMatches::has_break(const FoundMatch& match, SequenceRange ran
                 event.get_body<TradeBreak>().get_match_number() == match.terms.match_number;
   };
   return visit_account_events(match.terms.buyer.account_id, {match.sequence, range.last},
-                              UINT64_MAX, check_event)
-      .map([&](bool) { return is_found; });
+                              check_event)
+      .map([&] { return is_found; });
 }
 
 ApiResult<Price> DayMatches::fetch_earlier_price(InstrumentId instrument_id) {
@@ -166,52 +163,68 @@ ApiResult<Price> DayMatches::fetch_earlier_price(InstrumentId instrument_id) {
   return Price{};
 }
 
-// It comes last, because any later event of an account makes its position unknown.
 ApiResult<> DayMatches::fetch_positions(const BreakOrder& order, BreakContext& context) {
   std::vector<std::pair<AccountId, std::int64_t*>> positions{
       {order.buyer.account_id, &context.buyer_position},
       {order.seller.account_id, &context.seller_position}};
-  const auto sequence = call_.visit_reference_data([&](const ReferenceData& data) {
+  KESTREL_RETURN_IF_ERROR(call_.visit_reference_data([&](const ReferenceData& data) {
     std::erase_if(positions, [&](const auto& entry) {
       return !data.get_risk_settings().find_position_limit(entry.first, order.instrument_id);
     });
-  });
-  KESTREL_RETURN_IF_ERROR(sequence);
-  context.position_sequence = *sequence;
+  }));
+  if (positions.empty() || order.buyer.account_id == order.seller.account_id) {
+    return {};
+  }
+  const AdminReply reply =
+      call_.get_cluster().submit_and_wait(std::array{make_position_count_request(order)});
+  if (reply.status == RequestStatus::kUnavailable) {
+    return make_api_error(kUnavailable, "the sequencer has not begun to count the positions");
+  }
+  if (reply.status != RequestStatus::kOk) {
+    return {};  // The break itself is a repeat, or gets that refusal.
+  }
+  context.position_sequence = reply.sequence;
   for (const auto& [account_id, position] : positions) {
-    PositionTable table;
-    const auto is_complete =
-        visit_account_events(account_id, {day_range_.after, *sequence}, kMaxPositionEventCount,
-                             std::bind_front(&PositionTable::apply_event, &table));
-    if (is_trimmed(is_complete)) {
-      continue;
+    auto quantity = fetch_position(account_id, order.instrument_id, reply.sequence);
+    if (is_trimmed(quantity)) {
+      quantity = BreakContext::kTrimmedPosition;
     }
-    KESTREL_RETURN_IF_ERROR(is_complete);
-    if (*is_complete) {
-      *position = table.get_position(order.instrument_id).get_net_quantity();
-    }
+    KESTREL_RETURN_IF_ERROR(quantity);
+    *position = *quantity;
   }
   return {};
 }
 
-ApiResult<bool> DayMatches::visit_account_events(
-    AccountId account_id, SequenceRange range, std::uint64_t max_count,
-    const std::function<void(const StreamEvent&)>& visit) {
-  std::uint64_t count = 0;
+// A snapshot can precede or follow `sequence`. One of an earlier day is of no use.
+ApiResult<std::int64_t> DayMatches::fetch_position(AccountId account_id, InstrumentId instrument_id,
+                                                   Sequence sequence) {
+  auto snapshot = call_.get_reader().fetch_position_snapshot(account_id);
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  if (!*snapshot || (*snapshot)->last_sequence <= day_range_.after) {
+    *snapshot = PositionSnapshot{day_range_.after};
+  }
+  const Sequence snapshot_sequence = (*snapshot)->last_sequence;
+  const auto [after, last] = std::minmax(snapshot_sequence, sequence);
+  PositionTable changes;
+  KESTREL_RETURN_IF_ERROR(visit_account_events(
+      account_id, {after, last}, std::bind_front(&PositionTable::apply_event, &changes)));
+  const std::int64_t change = changes.get_position(instrument_id).get_net_quantity();
+  return (*snapshot)->totals.get_position(instrument_id).get_net_quantity() +
+         (snapshot_sequence <= sequence ? change : -change);
+}
+
+ApiResult<> DayMatches::visit_account_events(AccountId account_id, SequenceRange range,
+                                             const std::function<void(const StreamEvent&)>& visit) {
   for (SequenceRange unread : split_by_generation(range, genesis_)) {
     while (!unread.is_empty()) {
-      if (count > max_count) {
-        return false;
-      }
       const auto page =
           call_.get_reader().fetch_account_page({unread, account_id, AccountQuery::kEvents});
       KESTREL_RETURN_IF_ERROR(page);
       std::ranges::for_each(page->events, visit);
-      count += page->events.size();
       unread = page->unread_range;
     }
   }
-  return true;
+  return {};
 }
 
 }  // namespace kestrel::admin

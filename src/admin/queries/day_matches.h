@@ -32,10 +32,11 @@ class DayMatches {
   /// Returns the price of the newest unbroken trade before the day, or 0.
   ApiResult<Price> fetch_earlier_price(InstrumentId instrument_id);
   ApiResult<> fetch_positions(const BreakOrder& order, BreakContext& context);
-  /// Returns false, having visited only a part, if `range` has over `max_count` of its events.
-  ApiResult<bool> visit_account_events(AccountId account_id, SequenceRange range,
-                                       std::uint64_t max_count,
-                                       const std::function<void(const StreamEvent&)>& visit);
+  /// Returns the net quantity at `sequence`.
+  ApiResult<std::int64_t> fetch_position(AccountId account_id, InstrumentId instrument_id,
+                                         Sequence sequence);
+  ApiResult<> visit_account_events(AccountId account_id, SequenceRange range,
+                                   const std::function<void(const StreamEvent&)>& visit);
   ApiResult<TradeLookupReply> look_up(const TradeLookup& lookup) {
     return call_.get_reader().look_up_trades(lookup, day_range_.last);
   }
