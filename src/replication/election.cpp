@@ -264,7 +264,8 @@ void Election::check_timeout() {
   if (role_ == ReplicaRole::kCandidate && is_waiting_for_disks()) {
     contact_time_ = group_.active_time;
   }
-  timeout_.poll(group_.active_time);
+  host_stalls_.poll(group_.now.monotonic);
+  timeout_.poll(group_.active_time, host_stalls_.is_stalling());
   group_.metrics.leader_timeout_microseconds.set(timeout_.get_duration() / 1us);
   int factor = is_owner_role(role_) ? kOwnerTimeoutFactor : 1;
   if (state_.get_view() == 1 && log_.get_commit_index() == 0) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "replication/host_stall_detector.h"
 #include "replication/leader_timeout.h"
 #include "replication/replicated_log.h"
 #include "replication/restart_rule.h"
@@ -89,6 +90,7 @@ class Election {
   DurableState& state_;
   const ReplicatedLog& log_;
   LeaderTimeout timeout_;
+  HostStallDetector host_stalls_{group_.config, group_.get_max_poll_interval()};
   ReplicaRole role_ = ReplicaRole::kLeaderless;
   std::array<Peer, kReplicaCount> peers_;
   Duration contact_time_{};  // Of the last message that sustains `role_`.

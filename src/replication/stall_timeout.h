@@ -11,6 +11,9 @@ namespace kestrel::replication {
 /// process proved to be alive, so neither a crash nor a single pause lengthens this timeout.
 class StallTimeout {
  public:
+  /// Leaves an order time for a failover before its deadline. A longer stall is worth an election.
+  static constexpr Duration kMaxDuration = 400ms;
+
   explicit StallTimeout(Duration base) : base_{base}, duration_{base} {}
 
   [[nodiscard]] Duration get_duration() const { return duration_; }
@@ -36,8 +39,6 @@ class StallTimeout {
   }
 
  private:
-  /// Leaves an order time for a failover before its deadline. A longer stall is worth an election.
-  static constexpr Duration kMaxDuration = 400ms;
   /// Stalls that are further apart do not count as recurring.
   static constexpr Duration kMaxStallInterval = 30s;
   /// The timeout halves after this many times the interval between two stalls.

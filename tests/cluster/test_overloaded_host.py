@@ -14,8 +14,6 @@ POLLING_SETTINGS = [
     "replication.heartbeat_interval=5ms", "replication.leader_timeout=50ms",
     "stream.heartbeat_interval=5ms", "stream.silence_timeout=150ms",
     *(f"nodes.{role}.idle_mode=yield" for role in ["gateway", "engine", "sequencer"])]
-# Each of the nine groups needs a few elections to lengthen its timeout. A loop takes more.
-MAX_VIEW_OF_OPEN_BUG = 4
 
 
 @pytest.fixture
@@ -46,12 +44,5 @@ def test_fleet_on_two_cpus_does_not_loop_through_elections(two_cpus, start_excha
     cluster = start_exchange(*settings, options=["--profile", "fleet"])
     session = open_session(cluster, LARGE_ACCOUNT_IDS[0], gateway_index=23)
     report_count = 0
-    try:
-        wait_until(trade_without_view_change, "3 s of trading without a view change")
-    except TimeoutError as error:
-        if (not settings or "without a view change" not in str(error)
-                or max(map(max, fetch_views())) > MAX_VIEW_OF_OPEN_BUG):
-            raise
-        session.wait_for_exposure(filled=report_count * PRICE)
-        pytest.xfail("journal/bugs/recurring_stalls_repeat_elections.md")
+    wait_until(trade_without_view_change, "3 s of trading without a view change")
     session.wait_for_exposure(filled=report_count * PRICE)

@@ -21,6 +21,18 @@ class LeaderStallTest : public RunningGroupTest {
     return get_total("elections_won") - election_count;
   }
 
+  /// Pauses each replica in turn for 15 ms, which causes no timeout.
+  void stall_hosts(int stall_count, Duration interval) {
+    for (int round = 0; round < stall_count; ++round) {
+      for (Host& host : hosts) {
+        host.is_paused = true;
+        run_for(15ms);
+        host.is_paused = false;
+      }
+      run_for(interval);
+    }
+  }
+
   [[nodiscard]] Duration get_max_timeout() const {
     Duration timeout{};
     for (const Host& host : hosts) {
@@ -68,6 +80,29 @@ TEST_F(LeaderStallTest, CrashesWithPromptRestartsDoNotLengthenTheTimeout) {
     run_for(2s);
     EXPECT_EQ(get_max_timeout(), config.replication.leader_timeout) << "in round " << round;
   }
+}
+
+TEST_F(LeaderStallTest, FrequentShortStallsPreventTheFirstElection) {
+  stall_hosts(5, 500ms);
+  EXPECT_EQ(stall_leaders(3, 300ms, 2s), 0);
+}
+
+TEST_F(LeaderStallTest, InfrequentShortStallsDoNotLengthenTheTimeout) {
+  stall_hosts(20, 2s);
+  EXPECT_EQ(get_max_timeout(), config.replication.leader_timeout);
+}
+
+TEST_F(LeaderStallTest, TimeoutReturnsToItsSettingAfterFrequentShortStalls) {
+  stall_hosts(5, 500ms);
+  stall_hosts(3, 10s);
+  ASSERT_EQ(get_max_timeout(), 400ms);
+  run_for(6s);
+  EXPECT_EQ(get_max_timeout(), config.replication.leader_timeout);
+}
+
+TEST_F(LeaderStallTest, StallingHostStillReplacesAPausedLeader) {
+  stall_hosts(5, 500ms);
+  EXPECT_EQ(stall_leaders(1, 500ms, 0s), 1);
 }
 
 TEST_F(LeaderStallTest, CrashHintIgnoresALengthenedTimeout) {
