@@ -67,26 +67,12 @@ bool wait_until_healthy(const NodeRuntime& runtime, const std::stop_token& stop_
   return true;
 }
 
-/// Repeats `attempt` until it succeeds. Returns its error only at a stop signal.
-Result<> wait_at_start(std::string_view condition, const std::function<Result<>()>& attempt) {
-  for (Duration delay = 100ms;; delay = std::min<Duration>(2 * delay, 1s)) {
-    Result<> result = attempt();
-    if (result) {
-      return {};
-    }
-    spdlog::error("waiting until {}: {}", condition, result.error().message);
-    if (NodeRuntime::wait_for_stop_signal(delay)) {
-      return result;
-    }
-  }
-}
-
 /// The owner of a replica's directory decides which services the node has, so this repeats the
 /// construction until that is readable.
 template <typename NodeType>
 Result<std::unique_ptr<NodeType>> create_node(const NodeContext& context, Disk& disk) {
   std::unique_ptr<NodeType> node;
-  KESTREL_RETURN_IF_ERROR(wait_at_start("the data directory is readable", [&]() -> Result<> {
+  KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_for_data_directory([&]() -> Result<> {
     node.reset();
     node = std::make_unique<NodeType>(context, disk);
     if constexpr (requires { node->get_replica(); }) {
@@ -120,7 +106,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
     history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
     if (node->get_replica().check_directory()) {
       if (runtime.get_deployment().feed.is_enabled) {  // The feed cannot start later.
-        KESTREL_RETURN_IF_ERROR(wait_at_start("the feed's directory is writable", [&] {
+        KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the feed's directory is writable", [&] {
           return feed::ServingThread::open_disk(config).map([](const auto& /*disk*/) {});
         }));
       }

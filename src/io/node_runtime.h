@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "core/node_context.h"
 #include "io/event_loop.h"
@@ -38,12 +39,16 @@ class NodeRuntime {
 
   /// Listens on the node's client port.
   [[nodiscard]] Result<std::unique_ptr<ClientServer>> open_client_server();
-  /// Opens the node's data directory. The runtime's destructor completes pending operations.
+  /// Opens the node's data directory, and waits until it can be listed. The runtime's destructor
+  /// completes pending operations.
   [[nodiscard]] Result<Disk*> open_disk();
   /// Calls `function` and waits for it. Threads that it starts inherit the background CPUs.
   [[nodiscard]] Result<> call_on_background_cpus(const std::function<Result<>()>& function) const;
-  /// Precedes `run`. Returns whether SIGTERM or SIGINT arrived within `timeout`.
-  [[nodiscard]] static bool wait_for_stop_signal(Duration timeout);
+  /// These precede `run`, and repeat `attempt` until it succeeds. They return its error only at
+  /// SIGTERM or SIGINT.
+  [[nodiscard]] static Result<> wait_at_start(std::string_view condition,
+                                              const std::function<Result<>()>& attempt);
+  [[nodiscard]] static Result<> wait_for_data_directory(const std::function<Result<>()>& attempt);
 
   /// Drives `node` until SIGTERM or SIGINT, or until the release proves too old for the cluster.
   /// SIGHUP or POST /reload reloads the other nodes' addresses and `max_rule_version`.

@@ -71,10 +71,11 @@ class PosixDisk final : public PosixReader<Disk> {
     }
   }
 
-  Result<> remove_temporary_files() {
-    const auto names = list_files();
-    KESTREL_RETURN_IF_ERROR(names);
-    for (const std::string& name : *names) {
+  Result<> remove_temporary_files(const RetryPolicy& retry_listing) {
+    std::vector<std::string> names;
+    KESTREL_RETURN_IF_ERROR(retry_listing(
+        [&] { return list_files().map([&](auto listing) { names = std::move(listing); }); }));
+    for (const std::string& name : names) {
       if (name.ends_with(kTemporarySuffix)) {
         KESTREL_RETURN_IF_ERROR(unlink_file(name));
       }
@@ -158,12 +159,13 @@ class PosixDisk final : public PosixReader<Disk> {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_posix_disk(const fs::path& data_directory,
-                                              const fs::path& marker_path) {
+                                              const fs::path& marker_path,
+                                              const RetryPolicy& retry_listing) {
   KESTREL_RETURN_IF_ERROR(create_durable_directories(data_directory));
   auto directory = lock_path(data_directory, O_RDONLY | O_DIRECTORY);
   KESTREL_RETURN_IF_ERROR(directory);
   auto disk = std::make_unique<PosixDisk>(data_directory, std::move(*directory), marker_path);
-  KESTREL_RETURN_IF_ERROR(disk->remove_temporary_files());
+  KESTREL_RETURN_IF_ERROR(disk->remove_temporary_files(retry_listing));
   return disk;
 }
 

@@ -76,14 +76,14 @@ def test_failed_listing_at_a_sequencers_start_is_no_crash(cluster):
         wait_until(lambda: not has_started(), "the replica to end")
 
 
-@pytest.mark.parametrize("system_call, path", [
-    ("openat", "replica.state"),
-    pytest.param("getdents64", ".", marks=pytest.mark.xfail(
-        reason="start_exits_after_failed_listing: opening the disk does not wait",
-        strict=True, raises=pytest.fail.Exception))])
+# strace counts each thread's calls, so a later listing in the background fails too. The replica is
+# `failed` while it repeats that one.
+@pytest.mark.parametrize("system_call, path, final_states", [
+    ("openat", "replica.state", ["backup", "leader", "failed"]),
+    ("getdents64", ".", ["backup", "leader"])], ids=["open", "listing"])
 @pytest.mark.parametrize("name", ["sequencer-1", "engine-0-1"])
 def test_start_waits_until_the_replica_state_is_readable(cluster, name, system_call, path,
-                                                         tmp_path):
+                                                         final_states, tmp_path):
     node = cluster.nodes[name]
     cluster.run_command("down", name)
 
@@ -97,10 +97,8 @@ def test_start_waits_until_the_replica_state_is_readable(cluster, name, system_c
              KESTREL, name.split("-")[0], "--config", cluster.config_path, "--node", name],
             stdout=log, stderr=log, start_new_session=True) as process:
         try:
-            wait_until(lambda: process.poll() is not None
-                       or fetch_state() in ["backup", "leader", "failed"], "the start to end")
-            if process.poll() == 1 and "cannot list" in log_path.read_text():
-                pytest.fail("the process exits after a failed listing")
+            wait_until(lambda: process.poll() is not None or fetch_state() in final_states,
+                       "the start to end")
             assert process.poll() is None, log_path.read_text()
             assert fetch_state() != "failed"
         finally:
