@@ -47,7 +47,7 @@ Let C be down for any time, and copy B's disk while it runs. Cut A off. By 1, B 
 returns. A and B now have what they would have if B had lost power at the time of the copy, so by 2 they continue, against 3. A standing exclusion gives up 1: a partition
 that moves from C to A would stop the group.
 
-A clean stop differs, because B knows that it is stopping, and can give up 1 for just that stop. If C has been down for 1 s, B stores that its next process must not vote
+A clean stop differs, because B knows that it is stopping, and can give up 1 for just that stop. If C has been down for 1 s, or [for 5 minutes after a clean stop](bugs/staggered_stop_needs_last_replica.md), B stores that its next process must not vote
 before A has answered it. A counts B's processes, and B stores that count with A's nonce. If the same process of A later reports one more, nothing has voted since, and the disk is
 as good as one with its marker. A stores nothing, so its restart only withholds the confirmation.
 

@@ -13,9 +13,9 @@
  * handover is a replica that stands. Checkpoints, fsync mode and other histories are not modeled.
  *
  * Faults: MAX_FAULTS of power loss, clean stop, old disk and empty disk, with at most one old or
- * empty disk at a time. A clean stop loses the marker. With HAS_WITNESSES, it names either peer as
- * its witness, and may keep the marker. A witness's process crash only withholds a confirmation, so
- * it is a step of one mutant alone.
+ * empty disk at a time. A clean stop loses the marker. With HAS_WITNESSES, it may name either peer
+ * as its witness, and then keep the marker. A witness's process crash only withholds a
+ * confirmation, so it is a step of one mutant alone.
  *
  * scripts/check-models runs the model and each value of MUTANT, which it must reject.
  */
@@ -310,12 +310,12 @@ inline restart_with(new_integrity) {
 
 inline stop_cleanly(witness, keeps_marker) {
   fault_count < MAX_FAULTS && self.integrity == INTACT &&
-  (witness != NO_REPLICA) == HAS_WITNESSES ->
+  (witness == NO_REPLICA || HAS_WITNESSES) ->
   stopped_disk_id = id;
   copy_log(self, stopped_disk);
   self.witness_id = witness;
   self.process_count = 0;
-  self.has_witness_file = HAS_WITNESSES;
+  self.has_witness_file = (witness != NO_REPLICA);
   self.has_witness_marker = keeps_marker;
   restart_with(CLOSED)
 }

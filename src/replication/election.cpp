@@ -28,6 +28,8 @@ void Election::on_status(std::uint8_t peer_index, const Status& status) {
   peer.nonce = status.nonce;
   peer.processes.observe_nonce(status.nonce);
   peer.send_time = status.send_time;
+  peer.stop_expiry_time =
+      status.role == ReplicaRole::kStopped ? group_.active_time + kStoppedPeerDownTime : Duration{};
   if (!check_peer_history(peer_index, status)) {
     return;
   }
@@ -172,7 +174,8 @@ void Election::exchange_process_counts() {
 
 std::optional<Witness> Election::find_witness(std::uint8_t peer_index) const {
   const auto& status = peers_[peer_index].status;
-  if (!status || status->process_count == 0 ||
+  const Peer& third = peers_[get_third_index(group_.replica_index, peer_index)];
+  if (!status || status->process_count == 0 || group_.active_time < third.stop_expiry_time ||
       group_.node.versions->get_active_version() < RuleVersion::kRelease041) {
     return std::nullopt;
   }

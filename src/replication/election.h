@@ -52,6 +52,7 @@ class Election {
     std::optional<Status> status;  // Sent after this process started.
     bool is_foreign = false;       // Its committed entries differ from this replica's.
     Duration reply_expiry_time{};  // Until then, the link counts as working in both directions.
+    Duration stop_expiry_time{};   // Until then, a stop of this replica may be the whole group's.
   };
 
   /// A silence of at least `leader_timeout`. It was a stall if the same process answers again.

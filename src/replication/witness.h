@@ -7,8 +7,11 @@
 
 namespace kestrel::replication {
 
-/// Exceeds the time between the stops of a whole group's replicas, which must name no Witness.
+/// The stops of a whole group must name no Witness, or its next start would need that replica. So
+/// a peer counts as down only after this long a silence, which exceeds the spread of one command.
 inline constexpr Duration kPeerDownTime = 1s;
+/// The same for a peer that has announced its stop, as when an operator stops each host in turn.
+inline constexpr Duration kStoppedPeerDownTime = 5min;
 
 /// The only running peer at a voter's clean stop. No later process of the stopped replica votes
 /// before that peer has answered it. So if the peer's process has since counted just one more, the

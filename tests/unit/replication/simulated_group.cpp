@@ -64,11 +64,16 @@ void SimulatedGroup::kill_with_hint(std::uint8_t index) {
   }
 }
 
-void SimulatedGroup::stop_replica(std::uint8_t index) {
+void SimulatedGroup::stop_with_marker(std::uint8_t index) {
   if (hosts[index].process) {
     get_replica(index).on_stop();
     route_datagrams(index);
   }
+  kill_replica(index);
+}
+
+void SimulatedGroup::stop_replica(std::uint8_t index) {
+  stop_with_marker(index);
   cut_power(index);
 }
 

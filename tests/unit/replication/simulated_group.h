@@ -60,6 +60,8 @@ class SimulatedGroup {
   void kill_replica(std::uint8_t index);
   /// Also gives the peers the crash hint.
   void kill_with_hint(std::uint8_t index);
+  /// A clean stop, which the replica announces to its peers.
+  void stop_with_marker(std::uint8_t index);
   /// A clean stop, after which the host reboots.
   void stop_replica(std::uint8_t index);
   void cut_power(std::uint8_t index, PowerLossMode mode = PowerLossMode::kDiscard);

@@ -189,8 +189,47 @@ TEST_P(WitnessTest, StopsOfAWholeGroupNameNoWitness) {
   }
 }
 
-// See journal/bugs/staggered_stop_needs_last_replica.md.
-TEST_P(WitnessTest, KnownBugFirstTwoReplicasOfAStaggeredStopContinue) {
+TEST_P(WitnessTest, FirstTwoReplicasOfAStaggeredStopContinue) {
+  start_replica(kThird);
+  for (const Duration interval : {2s, 60s}) {
+    ASSERT_TRUE(run_until_healthy());
+    for (const std::uint8_t index : {kThird, survivor_, witness_}) {
+      stop_with_marker(index);
+      run_for(interval);
+    }
+    start_replica(kThird);
+    start_replica(survivor_);
+    EXPECT_TRUE(run_until_commit(2s));
+    start_replica(witness_);
+  }
+}
+
+TEST_P(WitnessTest, SurvivorRebootsLongAfterTheThirdReplicaHasStopped) {
+  start_replica(kThird);
+  ASSERT_TRUE(run_until_healthy());
+  stop_with_marker(kThird);
+  proposal_probability = 0.01;
+  run_for(replication::kStoppedPeerDownTime + 1s);
+  stop_replica(survivor_);
+  start_replica(survivor_);
+  EXPECT_TRUE(run_until_commit(1s));
+}
+
+TEST_P(WitnessTest, EarlierStopOfACrashedThirdReplicaDelaysNoWitness) {
+  start_replica(kThird);
+  ASSERT_TRUE(run_until_healthy());
+  stop_with_marker(kThird);
+  start_replica(kThird);
+  ASSERT_TRUE(run_until_healthy());
+  kill_replica(kThird);
+  run_for(1'500ms);
+  stop_replica(survivor_);
+  start_replica(survivor_);
+  EXPECT_TRUE(run_until_commit(1s));
+}
+
+// The third replica has crashed. See journal/bugs/staggered_stop_needs_last_replica.md.
+TEST_P(WitnessTest, KnownBugStoppedSurvivorContinuesWithTheThirdReplicaAlone) {
   stop_survivor();
   run_for(2s);
   get_replica(witness_).on_stop();
