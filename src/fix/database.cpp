@@ -156,7 +156,8 @@ constexpr const char* kUnversionedTables = R"(
   CREATE TABLE IF NOT EXISTS min_order_id (order_id);
   CREATE TABLE IF NOT EXISTS deleted_logins (username PRIMARY KEY, next_order_id) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS client_clocks (
-    username PRIMARY KEY, day_index, day_offset, previous_day_offset) WITHOUT ROWID;
+    username PRIMARY KEY, day_index, day_offset, previous_day_offset,
+    first_sending_time) WITHOUT ROWID;
 )";
 
 constexpr char kFieldDelimiter = '\x01';

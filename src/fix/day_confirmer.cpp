@@ -38,6 +38,7 @@ void DayConfirmer::follow_account(const LoginStore& store, const OrderTracker& t
 }
 
 void DayConfirmer::on_logon(const Logon& logon) {
+  logon_sending_time_ = logon.sending_time;
   record_sending_time(logon.sending_time);
   const bool is_within_session = std::exchange(has_logon_, true);
   if (!is_within_session) {
@@ -115,16 +116,36 @@ void DayConfirmer::update_offsets() {
     offsets_ = {.day_index = own_store_.get_day_index(),
                 .previous_day_milliseconds = offsets_.day_milliseconds};
   }
+  if (offsets_.first_sending_time == WallTime{}) {
+    offsets_.first_sending_time = logon_sending_time_;
+  }
   if (const auto offset = std::exchange(unstored_milliseconds_, std::nullopt)) {
     offsets_.day_milliseconds = std::max(offsets_.day_milliseconds, *offset);
   }
 }
 
 std::optional<Duration> DayConfirmer::find_previous_day_offset() const {
-  if (offsets_.previous_day_milliseconds == ClientClockOffsets::kUnknown) {
-    return std::nullopt;
+  if (offsets_.previous_day_milliseconds != ClientClockOffsets::kUnknown) {
+    return std::min<Duration>(offsets_.previous_day_milliseconds * 1ms, kMaxClockSkew);
   }
-  return std::min<Duration>(offsets_.previous_day_milliseconds * 1ms, kMaxClockSkew);
+  const Duration close_duration = tracker_->get_close_duration();
+  return close_duration >= kMaxClockSkew ? std::optional{kMaxClockSkew - close_duration}
+                                         : std::nullopt;
+}
+
+// With only PossDupFlag, the MsgSeqNum shows whether the first sending followed a Logon.
+bool DayConfirmer::may_precede_unseen_step(const Message& request) const {
+  const WallTime start_time = get_day_start_time();
+  if (get_field(request, Tag::kPossResend) != "Y" || start_time == WallTime{} ||
+      find_previous_day_offset()) {
+    return false;
+  }
+  const WallTime time =
+      parse_timestamp(get_field(request, Tag::kTransactTime, request.at(Tag::kSendingTime)));
+  const bool is_within_sessions =  // Either time may have whole seconds.
+      time >= std::chrono::floor<std::chrono::seconds>(offsets_.first_sending_time) &&
+      time < parse_timestamp(request.at(Tag::kSendingTime)) + 1s;
+  return !is_within_sessions && find_first_sending_time(request) <= start_time + kMaxClockSkew;
 }
 
 // The client's clock may have stepped. The request lies between the previous day's offset and the
@@ -170,9 +191,9 @@ bool DayConfirmer::is_stale_resend(const Message& request, WallTime arrival_time
   const WallTime client_open_time{open_time.time_since_epoch() + client_clock_->max_offset};
   // After a backward step, the request may have the earlier clock's time. Whole seconds are no
   // step.
-  if (const auto offset = find_previous_day_offset();
-      offset && start_time + *offset > client_open_time + 1s) {
-    return find_first_sending_time(request) < start_time + *offset;
+  if (const Duration offset = find_previous_day_offset().value_or(offsets_.day_milliseconds * 1ms);
+      start_time + offset > client_open_time + 1s) {
+    return find_first_sending_time(request) < start_time + offset;
   }
   return find_first_sending_time(request) <
          std::min({client_clock_->first_time, client_open_time, start_time + kMaxClockSkew});
@@ -187,7 +208,7 @@ std::optional<std::uint32_t> DayConfirmer::find_request_day(const Message& reque
                                                             WallTime arrival_time) const {
   const TradingDay today{store_->get_trading_day(), store_->get_generation()};
   const WallTime start_time = get_day_start_time();
-  if (is_stale_resend(request, arrival_time)) {
+  if (is_stale_resend(request, arrival_time) || may_precede_unseen_step(request)) {
     return std::nullopt;
   }
   const int number = get_number(request, Tag::kMsgSeqNum);

@@ -74,8 +74,12 @@ class DayConfirmer {
   void record_sending_time(WallTime time);
   void update_offsets();
   /// Returns the highest offset from the adapter's wall clock that the client's clock showed on the
-  /// login's previous day.
+  /// login's previous day. Without one, a long close gives a value that serves as well: no
+  /// request of an earlier day has a time after the day's start plus the result.
   [[nodiscard]] std::optional<Duration> find_previous_day_offset() const;
+  /// Returns whether `request` may be of an earlier day, from before a step of the client's clock
+  /// that precedes the login's first message.
+  [[nodiscard]] bool may_precede_unseen_step(const Message& request) const;
   /// Returns whether a later sample shows that `request` was first sent after the day's start.
   [[nodiscard]] bool follows_day_start(const Message& request, int number) const;
   [[nodiscard]] WallTime get_day_start_time() const { return tracker_->get_day_start_time(now_); }
@@ -97,6 +101,7 @@ class DayConfirmer {
   std::optional<ClientClock> client_clock_;
   std::optional<ClockSample> clock_sample_;
   std::optional<std::int64_t> unstored_milliseconds_;  // An offset whose day is not yet known.
+  WallTime logon_sending_time_;                        // Of the newest Logon.
   bool has_logon_ = false;
   bool has_own_confirmation_ = false;  // The stored one is not merely of an earlier connection.
 };

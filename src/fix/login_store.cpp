@@ -126,10 +126,11 @@ LoginStore::LoginStore(Database& database, std::string username, WallTime now, A
       [&](SQLite::Statement& row) { read_columns(row, state_.import_filters.emplace_back()); },
       row_name_, kImportFilterQueue);
   database_.query_rows(
-      "SELECT day_index, day_offset, previous_day_offset FROM client_clocks WHERE username = ?",
+      "SELECT day_index, day_offset, previous_day_offset, first_sending_time FROM client_clocks "
+      "WHERE username = ?",
       [&](SQLite::Statement& row) {
-        auto& [day_index, offset, previous_offset] = state_.clock_offsets;
-        read_columns(row, day_index, offset, previous_offset);
+        auto& [day_index, offset, previous_offset, first_time] = state_.clock_offsets;
+        read_columns(row, day_index, offset, previous_offset, first_time);
       },
       row_name_);
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
@@ -155,9 +156,9 @@ void LoginStore::save_state() {
     }
   }
   if (state_.clock_offsets != saved_state_.clock_offsets) {
-    const auto& [day_index, offset, previous_offset] = state_.clock_offsets;
-    database_.execute_statement("REPLACE INTO client_clocks VALUES (?, ?, ?, ?)", row_name_,
-                                day_index, offset, previous_offset);
+    const auto& [day_index, offset, previous_offset, first_time] = state_.clock_offsets;
+    database_.execute_statement("REPLACE INTO client_clocks VALUES (?, ?, ?, ?, ?)", row_name_,
+                                day_index, offset, previous_offset, first_time);
   }
   saved_state_ = state_;
   const auto& cursor = state_.execution_cursor;

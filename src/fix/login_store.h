@@ -56,6 +56,7 @@ struct ClientClockOffsets {
   std::int64_t day_index = 0;
   std::int64_t day_milliseconds = kUnknown;
   std::int64_t previous_day_milliseconds = kUnknown;
+  WallTime first_sending_time;  // Of the first Logon whose session had the day `day_index`.
 
   bool operator==(const ClientClockOffsets&) const = default;
 };

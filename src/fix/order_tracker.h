@@ -63,6 +63,8 @@ class OrderTracker final : public ClientListener {
     return day_start_.monotonic_time ? now.wall - (now.monotonic - *day_start_.monotonic_time)
                                      : store_.get_day_start_time();
   }
+  /// The previous day had ended this long before get_day_start_time, or earlier.
+  [[nodiscard]] Duration get_close_duration() const { return day_start_.close_duration; }
   /// Returns WallTime{} unless the gateway has given it. Unlike the above, it is no later bound.
   [[nodiscard]] WallTime get_observed_day_start_time() const {
     return day_start_.monotonic_time ? day_start_.time : WallTime{};
@@ -123,6 +125,7 @@ class OrderTracker final : public ClientListener {
   struct DayStart {
     WallTime time;                                // Of the answer, if that has no DayStartTime.
     std::optional<MonotonicTime> monotonic_time;  // Absent in that case.
+    Duration close_duration{};
   };
 
   /// An order that is open at a new session's fence.

@@ -84,7 +84,8 @@ void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer, Clo
   if (answer.day_start_time != 0) {
     const WallTime gateway_time{Duration{answer.day_start_time}};
     const Duration age = compute_day_age(answer, now.wall);
-    day_start = {std::min(gateway_time, now.wall - age), now.monotonic - age};
+    day_start = {std::min(gateway_time, now.wall - age), now.monotonic - age,
+                 Duration{answer.close_duration}};
   }
   if (recovery_) {
     recovery_->reconciliation.end_marker = answer;

@@ -444,6 +444,7 @@ void Gateway::on_stream_reset() {
 // P1: a fence can precede a skipped break. A withdrawal acquires its account also before the first
 // join.
 void Gateway::on_stream_joined() {
+  context_.day.record_close(now_.monotonic);
   accounts_.visit_current([this](Account& account) { ownership_.reacquire_account(account); });
 }
 

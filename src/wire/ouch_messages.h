@@ -104,6 +104,7 @@ enum class OptionTag : std::uint8_t {
   kCancelOnDisconnect = 112,
   kAuctionBuy = 113,
   kMarketClosing = 114,
+  kCloseDuration = 115,
   kSymbol = 120,
   kExecutionTime = 121,
   kDayStartTime = 122,
@@ -410,6 +411,8 @@ struct AccountQueryResponse {
   /// With `trading_day`: engines may have expired orders, although no System Event has ended the
   /// day.
   bool is_market_closing = false;
+  /// With `day_start_time`: the previous day had ended this many nanoseconds before it, or earlier.
+  std::uint64_t close_duration = 0;
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

@@ -683,7 +683,9 @@ def test_clock_offset_has_no_effect_on_the_day_of_a_resend(fix_adapter, cluster,
 
     old_time = format_precise_time(clock_offset - 1)
     roll_day(cluster, open_session(cluster, 2))
-    connection = log_on(fix_adapter)
+    connection = RawConnection(fix_adapter)
+    connection.send_logon(SendingTime=format_precise_time(clock_offset))
+    connection.expect_message(MsgType="A")
     wait_for_next_second()
     new_time = format_precise_time(clock_offset)
     for flag, time_field in [("PossDupFlag", "OrigSendingTime"), ("PossResend", "TransactTime")]:

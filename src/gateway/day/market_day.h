@@ -43,6 +43,13 @@ class MarketDay {
     if (get_day().start_sequence == sequence) {
       limit_start_time(get_number(), now);
     }
+    record_close(now);
+  }
+  /// Does nothing unless the market is closed.
+  void record_close(MonotonicTime now) {
+    if (!get_rules().has_open_orders) {
+      close_times_.try_emplace(get_number(), now);
+    }
   }
   /// Every session starts with one of these, so the start is known of each day that a client sees.
   void on_day_age(const DayAge& age, MonotonicTime now) {
@@ -79,6 +86,16 @@ class MarketDay {
     }
     return now.wall - (now.monotonic - start_time);
   }
+  /// Returns the time from the previous day's end to get_start_time, or less. Returns 0 unless this
+  /// gateway has seen the market closed on that day.
+  [[nodiscard]] Duration get_close_duration(ClockReading now) const {
+    const auto entry = close_times_.find(get_number() - 1);
+    const WallTime start_time = get_start_time(now);
+    if (entry == close_times_.end() || start_time == WallTime{}) {
+      return {};
+    }
+    return std::max((now.monotonic - entry->second) - (now.wall - start_time), Duration{});
+  }
   /// Returns whether an earlier generation started the day, and only the trade journal has the
   /// order ids that it executed. Otherwise the engines' fence replies count them.
   [[nodiscard]] bool lacks_inherited_order_ids() const {
@@ -108,6 +125,7 @@ class MarketDay {
   bool has_genesis_order_ids_;
   std::map<std::uint32_t, Sequence> start_sequences_;   // By day number.
   std::map<std::uint32_t, MonotonicTime> start_times_;  // Likewise; upper bounds.
+  std::map<std::uint32_t, MonotonicTime> close_times_;  // Likewise.
   std::pair<DayAge, MonotonicTime> unmeasured_age_;  // The last without `min_age`, and its arrival.
 };
 

@@ -394,6 +394,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
     const PhaseRules rules = context_.day.get_rules();
     response.is_market_closing = rules.has_open_orders && !rules.accepts_orders;
     response.day_start_time = context_.day.get_start_time(context_.now).time_since_epoch().count();
+    response.close_duration = context_.day.get_close_duration(context_.now).count();
   }
   if (request.is_balance_query) {
     add_balance(account, response);

@@ -15,6 +15,7 @@ namespace {
 using enum ouch::EventCode;
 
 constexpr std::optional<std::uint32_t> kStale;
+constexpr Duration kOvernightClose = 16h;
 
 /// The gateway's side is played by the test. Starts before the first Logon, 1 s into day 2.
 class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output {
@@ -46,7 +47,8 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
          .execution_cursor = ouch::ExecutionCursor{},
          .trading_day = day_number_,
          .day_start_time = static_cast<std::uint64_t>(day_start_time_.time_since_epoch() / 1ns),
-         .account_epoch = Epoch{get_generation_base(generation_) + 1}},
+         .account_epoch = Epoch{get_generation_base(generation_) + 1},
+         .close_duration = static_cast<std::uint64_t>(close_duration_ / 1ns)},
         clock_);
   }
 
@@ -95,6 +97,7 @@ class DayConfirmerTest : public ScratchFilesTest, protected OrderTracker::Output
   WallTime& now_ = clock_.wall;
   Duration gateway_clock_offset_{};
   Duration client_clock_offset_{};
+  Duration close_duration_{};
   std::uint32_t day_number_ = 2;
   std::uint8_t generation_ = 0;
   LoginStore store_{*database_, "U1", now_};
@@ -122,6 +125,7 @@ TEST_F(DayConfirmerTest, UnconfirmedRequestMustFollowTheOpenByTheClockSkew) {
   EXPECT_EQ(find_day(5, {{Tag::kPossDupFlag, "Y"}, {Tag::kOrigSendingTime, later_time}}), 2);
 }
 
+// After a short close, an order of yesterday from a clock that has stepped back looks the same.
 TEST_F(DayConfirmerTest, KnownBugOrderOfTodayBehindItsLogonIsNotStale) {
   log_on(2);
   finish_recovery();
@@ -195,8 +199,7 @@ TEST_F(DayConfirmerTest, DuplicateOfYesterdayIsStaleAfterAClockStepWithinTheSess
   EXPECT_EQ(find_day(4, {{Tag::kSendingTime, stepped_time}}), 3);
 }
 
-// No earlier day has shown the offset of the client's clock.
-TEST_F(DayConfirmerTest, KnownBugResendOfYesterdayIsStaleAfterAClockStepOnTheLoginsFirstDay) {
+TEST_F(DayConfirmerTest, ResendOfYesterdayIsStaleAfterAClockStepOnTheLoginsFirstDay) {
   log_on(1);
   finish_recovery();
   const WallTime first_time = now_ - 60s;  // Before the close.
@@ -205,8 +208,40 @@ TEST_F(DayConfirmerTest, KnownBugResendOfYesterdayIsStaleAfterAClockStepOnTheLog
                        {Tag::kSendingTime, format_timestamp(stepped_time)},
                        {Tag::kOrigSendingTime, format_timestamp(first_time)}};
   confirmer_->on_message(resend);
-  const bool is_stale = find_day(2, resend) == kStale;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
+  EXPECT_EQ(find_day(2, resend), kStale);
+}
+
+// The client's clock was 60 s ahead until shortly before the login's first Logon.
+TEST_F(DayConfirmerTest, AfterAShortCloseOnlyAResendFromTheLoginsSessionsIsOfItsFirstDay) {
+  advance_time(40s);
+  const WallTime logon_time = now_;
+  log_on(1);
+  finish_recovery();
+  store_.save_state();
+  EXPECT_EQ(LoginStore(*database_, "U1", now_).get_client_clock_offsets().first_sending_time,
+            logon_time);
+  advance_time(10s);
+  log_on(1, /*is_reset=*/true);
+  finish_recovery();
+  const auto find_resend_day = [&](WallTime time) {
+    return find_day(2, {{Tag::kPossResend, "Y"}, {Tag::kTransactTime, format_timestamp(time)}});
+  };
+  EXPECT_EQ(find_resend_day(logon_time - 1ms), kStale);
+  EXPECT_EQ(find_resend_day(logon_time), 2);
+  EXPECT_EQ(find_resend_day(now_ + 1s), kStale);
+}
+
+TEST_F(DayConfirmerTest, LongCloseDatesAnOrderBehindTheLoginsFirstLogon) {
+  close_duration_ = kMaxClockSkew;
+  log_on(2);
+  finish_recovery();
+  EXPECT_TRUE(confirmer_->lacks_clock_sample(2));
+  confirmer_->on_test_request_sent();
+  advance_time(10ms);
+  confirmer_->on_test_answer_seen(
+      {{Tag::kMsgSeqNum, "3"}, {Tag::kSendingTime, format_timestamp(now_)}});
+  EXPECT_EQ(find_day(2, {{Tag::kSendingTime, format_timestamp(day_start_time_)}}), kStale);
+  EXPECT_EQ(find_day(2, {{Tag::kSendingTime, format_timestamp(day_start_time_ + 20ms)}}), 2);
 }
 
 TEST_F(DayConfirmerTest, FirstDayNeedsNoConfirmation) {
@@ -257,6 +292,7 @@ TEST_F(DayConfirmerTest, ResetWithinTheSessionKeepsTheDay) {
 }
 
 TEST_F(DayConfirmerTest, ResendIsStaleIfItIsOlderThanTheDay) {
+  close_duration_ = kOvernightClose;
   log_on(1);
   finish_recovery();
   for (const Duration offset : {-100s, 0s, 100s}) {
@@ -273,6 +309,7 @@ TEST_F(DayConfirmerTest, ResendIsStaleIfItIsOlderThanTheDay) {
 }
 
 TEST_F(DayConfirmerTest, TimesCenturiesApartDoNotOverflowTheAgeOfAResend) {
+  close_duration_ = kOvernightClose;
   log_on(1);
   finish_recovery();
   for (const std::string year : {"0001", "1500", "1700", "1970", "2000", "2300", "2600", "9999"}) {
@@ -286,6 +323,7 @@ TEST_F(DayConfirmerTest, TimesCenturiesApartDoNotOverflowTheAgeOfAResend) {
 }
 
 TEST_F(DayConfirmerTest, AgeOfTheDayDependsOnNoWallClock) {
+  close_duration_ = kOvernightClose;
   log_on(1);
   finish_recovery();
   int number = 2;
@@ -315,7 +353,10 @@ class DelayedResendTest : public DayConfirmerTest {
   static constexpr Duration kClockOffset = -100s;
   static constexpr Duration kResendDelay = 10s;
 
-  DelayedResendTest() { client_clock_offset_ = kClockOffset; }
+  DelayedResendTest() {
+    client_clock_offset_ = kClockOffset;
+    close_duration_ = kOvernightClose;
+  }
 
   void exchange_test_request(Duration delivery_delay) {
     confirmer_->on_test_request_sent();

@@ -67,6 +67,31 @@ TEST_F(DayAgeTest, AgeIncludesAnOutageOfAllSequencerReplicas) {
   expect_true_age(client);
 }
 
+TEST_F(DayAgeTest, CloseDurationCountsFromWhenTheGatewaySawTheMarketClosed) {
+  const auto query_close_duration = [&] {
+    TestClient client = start_session();
+    client.execute_requests(kBalanceQuery);
+    return Duration{client.get_query_answers().back().close_duration};
+  };
+  const auto change_phase = [&](MarketPhase phase) {
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = phase});
+  };
+  for (const bool is_restarted : {false, true}) {
+    change_phase(MarketPhase::kClosing);
+    get_cluster().run_for(1s);
+    if (is_restarted) {
+      restart_gateway(60s);
+    }
+    get_cluster().run_for(2s);
+    change_phase(MarketPhase::kOpen);
+    get_cluster().run_for(1s);
+    EXPECT_EQ(std::chrono::round<std::chrono::seconds>(query_close_duration()) / 1s,
+              is_restarted ? 2 : 3);
+  }
+  restart_gateway(0s);
+  EXPECT_EQ(query_close_duration() / 1ns, 0);
+}
+
 TEST_F(DayAgeTest, KnownBugClockStepHasNoEffectAfterAnOutageOfAllSequencerReplicas) {
   get_cluster().step_wall_clock(60s);
   get_cluster().restart_sequencers(2s);
