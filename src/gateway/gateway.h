@@ -136,7 +136,9 @@ class Gateway final : public Node,
   gateway::GapTracker gaps_;
   StreamSubscriber stream_;
   ChannelClient sequencer_;
-  gateway::LabelTable labels_;
+  gateway::LabelTable labels_{[this](AccountId account_id, const gateway::OrderTracker* tracker) {
+    return accounts_.has_unsent_requests(account_id, tracker);
+  }};
   std::vector<gateway::EngineLink> engines_;  // Indexed by EngineId.
   gateway::AccountContext context_;
   gateway::AccountTable accounts_;

@@ -70,6 +70,12 @@ inline Account* AccountTable::find_account(AccountId account_id, const auto& pre
   return entry == last ? nullptr : entry->second.get();
 }
 
+bool AccountTable::has_unsent_requests(AccountId account_id, const OrderTracker* tracker) const {
+  return find_account(account_id, [&](const Account& account) {
+           return &account.get_orders() == tracker && account.has_unsent_requests();
+         }) != nullptr;
+}
+
 Account* AccountTable::find_by_epoch(AccountId account_id, Epoch epoch) const {
   return find_account(account_id, [&](const Account& account) { return account.has_held(epoch); });
 }

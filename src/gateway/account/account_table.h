@@ -69,6 +69,8 @@ class AccountTable {
   }
   /// Returns the account, moved or not, that has held `epoch`, or null.
   [[nodiscard]] Account* find_by_epoch(AccountId account_id, Epoch epoch) const;
+  /// Returns Account::has_unsent_requests of the account with `tracker`, or false if it is gone.
+  [[nodiscard]] bool has_unsent_requests(AccountId account_id, const OrderTracker* tracker) const;
 
   /// Returns the current accounts by AccountIndex, with null for the others.
   [[nodiscard]] std::span<const Account::Pointer> get_slots() const { return current_; }

@@ -45,6 +45,26 @@ TEST(LabelTableTest, LabelEndsWithItsLifetimeItsSessionOrTheCapacity) {
   EXPECT_TRUE(take_label(3, 1));
 }
 
+TEST(LabelTableTest, LabelOutlastsItsLifetimeAndTheCapacityWhileItsAccountWaits) {
+  bool is_waiting = true;
+  LabelTable table{[&](AccountId, const OrderTracker* tracker) {
+    return is_waiting && tracker == get_tracker(1);
+  }};
+  for (std::uint32_t order_id = 1; order_id <= 2; ++order_id) {
+    table.add_label(get_tracker(1), {.order_id = OrderId{order_id}}, {});
+  }
+  for (std::uint32_t order_id = 1; order_id < LabelTable::kMaxLabelCount; ++order_id) {
+    table.add_label(get_tracker(2), {.order_id = OrderId{order_id}}, {});
+  }
+  table.expire_labels(MonotonicTime{1h});
+  EXPECT_TRUE(table.take_label(get_tracker(1), OrderId{1}, false));
+  table.expire_labels(MonotonicTime{2h});
+  EXPECT_FALSE(table.is_empty());
+  is_waiting = false;
+  table.expire_labels(MonotonicTime{3h});
+  EXPECT_TRUE(table.is_empty());
+}
+
 TEST(RejectLogTest, RemovedAccountIsCompleteOnlyAfterItsLastReject) {
   RejectLog log;
   log.set_start_time(WallTime{1s});
