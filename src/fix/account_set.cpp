@@ -12,21 +12,26 @@ constexpr OrderId kMaxSparseOrderId{4'000'000'000};  // A gateway allows no gap 
 
 }  // namespace
 
-void AccountSet::create_accounts() {
+void AccountSet::create_accounts(bool is_pursuit) {
   std::vector<AccountId> account_ids;
   for (std::size_t index = 0; index < context_.client.get_account_count(); ++index) {
     const std::optional<soup::Grant>& grant = context_.client.get_grant(index);
-    if (!grant || grant->account_id == kNoAccount) {
+    if (grant ? grant->account_id == kNoAccount : !is_pursuit) {
       state_ = State::kInvalid;
       return;
     }
-    account_ids.push_back(grant->account_id);
+    account_ids.push_back(grant ? grant->account_id : kNoAccount);
   }
   const auto login = StoredLogin::load_rows(context_.adapter.database, context_.username);
+  accounts_by_index_.resize(account_ids.size());
   for (std::size_t index = 0; index < account_ids.size(); ++index) {
+    if (account_ids[index] == kNoAccount) {
+      continue;
+    }
     const AccountScope scope = login.select_scope(account_ids, index);
     AccountSession& account =
         *accounts_.emplace_back(std::make_unique<AccountSession>(context_, index, scope));
+    accounts_by_index_[index] = &account;
     accounts_by_id_.emplace(format_enum(account.get_id()), &account);
     unqualified_account_ = scope.qualifier ? unqualified_account_ : &account;
   }
@@ -36,9 +41,9 @@ void AccountSet::create_accounts() {
   }
 }
 
-void AccountSet::on_session_start(bool is_resumed) {
+void AccountSet::on_session_start(bool is_resumed, bool is_pursuit) {
   if (accounts_.empty()) {
-    create_accounts();
+    create_accounts(is_pursuit);
   }
   for (const auto& account : accounts_) {
     if (!context_.client.get_grant(account->get_index())) {
@@ -61,8 +66,8 @@ void AccountSet::observe_report(Bytes message) {
         account->observe_report(report);
       }
     } else if constexpr (requires { accounts.front()->observe_report(report); }) {
-      if (report.account_index < accounts.size()) {
-        accounts[report.account_index]->observe_report(report);
+      if (AccountSession* const account = find_by_index(report.account_index)) {
+        account->observe_report(report);
       }
     }
   });
@@ -209,8 +214,8 @@ bool AccountSet::has_unsent_cancels() {
 
 template <auto kMethod>
 void AccountSet::call_tracker(std::uint8_t account_index, const auto&... arguments) {
-  if (state_ != State::kInvalid) {
-    (accounts_.at(account_index)->get_tracker().*kMethod)(arguments...);
+  if (AccountSession* const account = find_by_index(account_index)) {
+    (account->get_tracker().*kMethod)(arguments...);
   }
 }
 

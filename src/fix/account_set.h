@@ -24,8 +24,9 @@ class AccountSet final : public ClientListener {
 
   explicit AccountSet(SessionContext& context) : context_{context} {}
 
-  /// The first call creates the accounts, unless the state then is kInvalid.
-  void on_session_start(bool is_resumed);
+  /// The first call creates the accounts, unless the state then is kInvalid. A session that
+  /// `is_pursuit` only cancels, and so omits each account that has no grant.
+  void on_session_start(bool is_resumed, bool is_pursuit);
   /// Takes each OUCH report, before the client library does.
   void observe_report(Bytes message);
   /// See AccountSession::on_poll.
@@ -86,7 +87,11 @@ class AccountSet final : public ClientListener {
  private:
   using Accounts = std::vector<std::unique_ptr<AccountSession>>;
 
-  void create_accounts();
+  void create_accounts(bool is_pursuit);
+  /// Returns nullptr if the set lacks that UserRefIdx.
+  [[nodiscard]] AccountSession* find_by_index(std::size_t account_index) const {
+    return account_index < accounts_by_index_.size() ? accounts_by_index_[account_index] : nullptr;
+  }
   /// Returns none if the state is kInvalid.
   [[nodiscard]] std::span<const Accounts::value_type> get_valid_accounts() const {
     return std::span{accounts_}.first(state_ == State::kInvalid ? 0 : accounts_.size());
@@ -104,7 +109,8 @@ class AccountSet final : public ClientListener {
   }
 
   SessionContext& context_;
-  Accounts accounts_;  // By UserRefIdx.
+  Accounts accounts_;
+  std::vector<AccountSession*> accounts_by_index_;  // By UserRefIdx.
   std::map<std::string, AccountSession*> accounts_by_id_;
   AccountSession* unqualified_account_ = nullptr;  // See AccountScope.
   OrderId min_order_id_{1};  // Also covers the accounts that have been unbound.

@@ -191,7 +191,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
                                bool is_resumed) {
   AdapterContext& adapter = context_.adapter;
   claim_stored_rows();
-  accounts_.on_session_start(is_resumed);
+  accounts_.on_session_start(is_resumed, has_connection_ended_);
   adapter.recovery_count.add(is_resumed ? 0 : 1);
   if (accounts_.get_state() == AccountSet::State::kInvalid) {
     state_ = State::kClosed;

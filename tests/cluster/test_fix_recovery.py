@@ -414,6 +414,26 @@ def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter, crash_coun
                    for path in fix_adapter.state_directory.iterdir())
 
 
+def test_cancel_after_a_crash_applies_although_another_account_was_taken(fix_adapter):
+    if "kernel's keyring" in fix_adapter.log_path.read_text():
+        pytest.xfail("fix-stop-drops-cancels: without keyctl, the cancel waits for a logon")
+    cluster = fix_adapter.cluster
+    cluster.passwords["BOTH"] = RiskDesk(cluster).apply_action("login create BOTH 1 2")["password"]
+    connection = log_on(fix_adapter, login="BOTH")
+    connection.enter_order("a", Account=2)
+    for gateway in reversed(cluster.gateways):  # The adapter's is last: no failover.
+        gateway.kill()
+    connection.send_message(make_cancel("b", "a", Account=2))
+    connection.log_out()
+    fix_adapter.stop_process()
+    cluster.start_nodes()
+    other_session = open_session(cluster, 1)
+    fix_adapter.start_process()
+    assert fix_adapter.stop_process(signal.SIGTERM) == 0  # Waits for the cancels that it pursues.
+    assert open_session(cluster, 2).restated_orders == {}
+    other_session.enter_order(1)
+
+
 def test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login(fix_adapter):
     log_out_with_pending_cancel(fix_adapter)
     fix_adapter.stop_process()
