@@ -59,6 +59,9 @@ class SessionEngine {
   /// Answers `logon`, which has passed check_logon. Must precede every other call.
   void accept_logon(const Logon& logon);
   void release_held_reports() { store_.release_held_reports(); }
+  [[nodiscard]] bool has_unacknowledged_reports(int last_number) const {
+    return store_.has_unacknowledged_reports(last_number);
+  }
   [[nodiscard]] int get_next_outbound_number() const { return store_.get_next_outbound_number(); }
   [[nodiscard]] int get_next_inbound_number() const { return store_.get_next_inbound_number(); }
   /// Requires that no resend is in progress, and that the state is not kEnded.

@@ -32,8 +32,9 @@ class SessionStore {
   void withdraw_acknowledgment(int number) {
     numbers_.acknowledged = std::min(numbers_.acknowledged, number - 1);
   }
-  [[nodiscard]] bool has_unacknowledged_reports() const {
-    return last_report_number_ > numbers_.acknowledged;
+  /// Counts only the messages through `last_number`.
+  [[nodiscard]] bool has_unacknowledged_reports(int last_number = INT_MAX) const {
+    return std::min(last_report_number_, last_number) > numbers_.acknowledged;
   }
   /// Restarts both sequences, and puts the unacknowledged reports at the front of the queue.
   /// Those from `first_held_number` on join it only at release_held_reports.

@@ -208,6 +208,30 @@ def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_cop
     copy.expect_message(ExecType=0, ClOrdID="later", OrderQty=8)
 
 
+def test_reset_repeats_a_late_engines_previous_day_before_its_new_one(cluster, desk, drop_copy):
+    desk.apply_action("account set-engines 1 0")
+    desk.end_day()
+    desk.start_day()
+    copy = log_on(drop_copy, login="copy")
+    open_session(cluster, 2).enter_order(7, symbol=SYMBOLS[1], client_order_id="yesterday")
+    copy.expect_message(ClOrdID="yesterday")
+    copy.acknowledge_reports()
+    copy.is_answering = False
+    with pause_adapter(drop_copy):
+        desk.end_day()
+        start_day_without_engine(cluster, desk)
+    open_session(cluster).enter_order(1, client_order_id="other")
+    copy.skip_to_message(ClOrdID="other")
+    cluster.start_nodes()
+    session = open_session(cluster, 2)
+    for client_order_id in "today", "later":  # The second is in a page without the previous day.
+        session.enter_order(1, symbol=SYMBOLS[1], client_order_id=client_order_id)
+        copy.skip_to_message(ClOrdID=client_order_id)
+    copy = log_on_with_reset(drop_copy)
+    check_fields(copy.skip_to_message(Account=2), dict(ExecType="C", ClOrdID="yesterday"))
+    check_fields(copy.skip_to_message(Account=2), dict(ExecType=0, ClOrdID="today"))
+
+
 @pytest.mark.parametrize("interruption", ["reset", "disconnect before the open"])
 def test_interruption_counts_no_trade_of_a_late_engine_twice(cluster, desk, drop_copy,
                                                              interruption):

@@ -133,6 +133,7 @@ void DropCopySession::start_day(std::uint32_t day_number, std::string first_curs
 void DropCopySession::open_translators() {
   translator_.emplace(context_.database, access_.operator_name, state_.run_number);
   previous_day_translator_.reset();
+  previous_day_end_number_.reset();
   if (!state_.first_cursor.empty()) {
     previous_day_translator_.emplace(context_.database, access_.operator_name,
                                      state_.previous_day_run_number, state_.run_number);
@@ -160,6 +161,7 @@ void DropCopySession::on_fix_logon(const Logon& logon) {
   state_.resend_time = std::max(context_.now.wall, state_.last_event_time);
   state_.first_number = INT_MAX;
   may_have_held_reports_ = true;
+  previous_day_end_number_.reset();
   if (state_.day_number >= access_.day.number) {
     start_day(state_.day_number, state_.first_cursor);
   }
@@ -182,6 +184,10 @@ void DropCopySession::on_fix_request(const Message& request, WallTime /*arrival_
 
 void DropCopySession::process_slice() {
   engine_.process_slice();
+  if (previous_day_end_number_ && !engine_.has_unacknowledged_reports(*previous_day_end_number_)) {
+    state_.first_cursor.clear();
+    open_translators();
+  }
   EventTranslator& oldest = previous_day_translator_ ? *previous_day_translator_ : *translator_;
   may_have_expired_orders_ = may_have_expired_orders_ && oldest.delete_expired_orders();
   poll_call();
@@ -205,9 +211,8 @@ void DropCopySession::finish_page() {
   if (page_->is_at_end && page_->warning.empty()) {
     release_held_reports();
   }
-  if (previous_day_translator_ && page_->previous_day_engines == 0) {
-    state_.first_cursor.clear();
-    open_translators();
+  if (previous_day_translator_ && page_->previous_day_engines == 0 && !previous_day_end_number_) {
+    previous_day_end_number_ = engine_.get_next_outbound_number() - 1;
   }
   state_.cursor = std::exchange(page_, std::nullopt)->cursor;
 }

@@ -54,7 +54,8 @@ class DropCopySession final : SessionListener {
     WallTime resend_time;  // The client may have the events through it.
     int generation = kUnknownGeneration;
     int first_number = INT_MAX;  // The reports from this MsgSeqNum on are of this run.
-    /// These are set while an engine that was unavailable has yet to finish the previous day.
+    /// These are set while an engine that was unavailable has yet to finish the previous day, and
+    /// until the client has acknowledged that, so that a reset repeats it first.
     std::string first_cursor;
     std::uint64_t previous_day_run_number = 0;
     Positions previous_day_positions;  // That run may have passed `first_cursor`.
@@ -94,6 +95,7 @@ class DropCopySession final : SessionListener {
   std::shared_ptr<const FirmAccounts> accounts_;  // Shared with `call_`.
   std::optional<EventTranslator> translator_;
   std::optional<EventTranslator> previous_day_translator_;
+  std::optional<int> previous_day_end_number_;  // No later MsgSeqNum is of that translator.
   std::optional<RecordedPage> page_;
   std::size_t next_event_index_ = 0;   // In `page_`.
   std::uint64_t call_run_number_ = 0;  // The result of a call of an earlier run is discarded.
