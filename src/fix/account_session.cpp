@@ -41,17 +41,22 @@ void AccountSession::on_session_resume() {
 }
 
 /// The library repeats a pending Cancel, without its label, directly after the order's restatement.
+/// For a deferred mass cancel, it also sends one for an order that it has not known.
 void AccountSession::label_restated_order(OrderId order_id) {
   const ClientOrder* const live_order = client_.get_orders(index_).find_order(order_id);
-  if (live_order != nullptr && live_order->cancel_quantity < live_order->open_quantity) {
-    if (const std::optional<Order> order = store_.find_open_order(order_id)) {
-      label_cancel(*order, order_id);
-    }
+  if (live_order != nullptr ? live_order->cancel_quantity >= live_order->open_quantity
+                            : !has_deferred_mass_cancel_) {
+    return;
+  }
+  const std::optional<Order> order = store_.find_open_order(order_id);
+  if (order && (live_order != nullptr || tracker_.is_restated(*order, order_id))) {
+    label_cancel(*order, order_id);
   }
 }
 
 void AccountSession::observe_report(const ouch::AccountQueryResponse& report) {
   is_day_requested_ = false;
+  has_deferred_mass_cancel_ &= !report.execution_cursor;
   recovery_executed_quantities_.clear();
   tracker_.on_query_answer(report, context_.gateway_read_time);
 }
@@ -124,6 +129,7 @@ OrderId AccountSession::submit_mass_cancel(const Message& filter, OrderId order_
     // During a recovery, the library uses no id and cancels each order as it is restated.
     const auto result = client_.cancel_orders(
         {.order_id = order_id, .symbol = symbol, .account_index = index_, .side_filter = side});
+    has_deferred_mass_cancel_ |= result == OrderId{};
     if (result.value_or(OrderId{}) != OrderId{}) {
       last_order_id = *result;
       store_.use_order_id(last_order_id);

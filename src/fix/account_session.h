@@ -54,8 +54,8 @@ class AccountSession final : OrderTracker::Output {
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
 
  private:
-  /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
   void label_restated_order(OrderId order_id);
+  /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
   void label_cancel(const Order& order, OrderId order_id);
   /// Returns the library's order for `terms` of `order`, or nullptr.
   [[nodiscard]] const ClientOrder* find_live_order(const Order& order,
@@ -81,6 +81,7 @@ class AccountSession final : OrderTracker::Output {
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
   bool is_day_requested_ = false;
+  bool has_deferred_mass_cancel_ = false;  // The library has one, until the next end marker.
   bool is_first_poll_ = true;
 };
 

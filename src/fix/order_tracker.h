@@ -91,6 +91,8 @@ class OrderTracker final : public ClientListener {
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
   void start_recovery(const soup::Grant& grant);
   void on_restated_order(const ouch::Accepted& report);
+  /// Returns whether the unfinished recovery has restated `order` as `order_id`.
+  [[nodiscard]] bool is_restated(const Order& order, OrderId order_id) const;
   /// Takes an end marker, before on_account_ready, or the answer to a balance query. `now` must
   /// not precede its receipt.
   void on_query_answer(const ouch::AccountQueryResponse& answer, ClockReading now);

@@ -133,6 +133,17 @@ void OrderTracker::on_restated_order(const ouch::Accepted& report) {
       RestatedOrder{entry, report.quantity, report.executed_quantity, report.order_reference});
 }
 
+bool OrderTracker::is_restated(const Order& order, OrderId order_id) const {
+  if (!recovery_) {
+    return false;
+  }
+  const auto& open_orders = recovery_->reconciliation.open_orders;
+  const auto entry = open_orders.find(order_id);
+  return entry != open_orders.end() &&
+         is_restated_order(order, order_id == order.terms.order_id ? order.terms : order.new_terms,
+                           entry->second);
+}
+
 void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutcome outcome) {
   is_ready_ = outcome != RecoveryOutcome::kNotFenced;
   if (!is_ready_) {

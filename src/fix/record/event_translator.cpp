@@ -113,6 +113,14 @@ std::optional<EventTranslator::Translation> EventTranslator::translate_event(
     case Type::kCancelLabel:
       save_label(event);
       return std::nullopt;
+    case Type::kCancelRejected:  // The adapter labels each repeat again.
+      if (std::optional<Order> stored = find_order(event, event.terms.order_id);
+          stored && stored->is_open()) {
+        stored->cancel_client_order_id.clear();
+        stored->new_terms = {};
+        orders_.save_order(*stored);
+      }
+      return std::nullopt;
     case Type::kGap:
     case Type::kOther:
       return std::nullopt;

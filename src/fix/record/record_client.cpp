@@ -90,6 +90,7 @@ RecordedEvent parse_event(const json& row) {
                                           {"canceled", kCanceled},
                                           {"modified", kModified},
                                           {"rejected", kRejected},
+                                          {"cancel_rejected", kCancelRejected},
                                           {"broken", kBroken},
                                           {"order_label", kOrderLabel},
                                           {"cancel_label", kCancelLabel},

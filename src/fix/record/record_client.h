@@ -19,6 +19,7 @@ struct RecordedEvent {
     kCanceled,
     kModified,
     kRejected,
+    kCancelRejected,
     kBroken,
     kOrderLabel,
     kCancelLabel,
