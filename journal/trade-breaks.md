@@ -60,6 +60,14 @@ The engine compares the open quantity with the position of the same instant. Tha
 These lost on paper. Refusing a read that an event has followed never ends for a busy account. A read after the break's order needs the admin node to survive.
 A decision at the sequencer, from an open quantity that the engine reports, cancels orders that have come to fit during the round trip.
 
+### An exposure of one instant
+
+The engines report at different times, so the sum of their counters is only an upper bound. If it exceeds the balance, each engine starts a watch. Once all have, each reports its lowest counter since.
+All of those intervals have one instant in common, so a sum above the balance proves that the side was above it. A lower sum proves that the side fits: a counter rises only by an order that its gateway
+approved with the break applied, or by another break, which has its own check. For the same reason, an engine that has accepted such an order during its watch ignores the cancel.
+
+Repeating the reports until two rounds agree lost on paper: an account that moves one order back and forth gives equal rounds.
+
 ## Cursors
 
 An execution cursor counts breaks. A client that follows the 0.3.1 manual counts only Executed, so after a live break its cursor would

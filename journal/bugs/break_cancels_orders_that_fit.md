@@ -14,7 +14,7 @@ If the account has a limit that the admin node did not see, the break is `unavai
 
 A limit that is set after the break's order, like an activation after it, counts as following the break, and cancels nothing. If no account service has the position and the day's journal is trimmed, nothing has it, and the side is canceled.
 
-Test: tests/cluster/test_limits_after_breaks.py. The simulator's model engine decides each such cancel from the true position, and checks the limit that the sequencer sends.
+Test: tests/cluster/test_limits_after_breaks.py, `BreakCheckTest`, and the mutant `omit_trades_during_break`. The simulator's model engine decides each such cancel from the true position, and checks the limit that the sequencer sends.
 
 Cost: One more commit for a break of an account with a position limit. One branch for each match at the engine, and for each batch of trades at the sequencer. While a count runs, each match costs two searches of a small map;
 after a command that was abandoned before its break, the sequencer's count runs until the next `day start`.

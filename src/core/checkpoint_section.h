@@ -66,6 +66,7 @@ enum class SectionTag : std::uint32_t {
   kInstrumentJobs = 172,      // Of an engine.
   kUnfinishedWork = 173,      // Of an engine.
   kPositionChanges = 174,     // Of an engine.
+  kExposureWatches = 179,     // Of an engine.
   kBreakChecks = 152,         // Of the sequencer.
   kUnfinishedCommands = 153,  // Of the sequencer.
   kUnpricedTrades = 154,      // Of the sequencer.
@@ -98,6 +99,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kInstrumentJobs:
     case SectionTag::kUnfinishedWork:
     case SectionTag::kPositionChanges:
+    case SectionTag::kExposureWatches:
     case SectionTag::kBreakChecks:
     case SectionTag::kUnfinishedCommands:
     case SectionTag::kUnpricedTrades:

@@ -66,7 +66,11 @@ std::optional<InstrumentId> find_trading_scope(const StreamEvent& event) {
   return std::nullopt;
 }
 
-bool reports_usage(EventType type, RuleVersion version) {
+bool reports_usage(const StreamEvent& event, RuleVersion version) {
+  const EventType type = event.type;
+  if (type == EventType::kMassCancelOrdered && event.sequence == Sequence{}) {
+    return event.get_body<BreakCancel>().step >= BreakCancel::Step::kStartWatch;
+  }
   return type == EventType::kBalanceSet || type == EventType::kExposureModeSet ||
          (type == EventType::kTradeBroken && version >= RuleVersion::kRelease041);
 }
@@ -244,6 +248,7 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   jobs_.save_selections(checkpoint);
   save_optional_section(checkpoint, SectionTag::kUnfinishedWork, unfinished_work_);
   save_optional_section(checkpoint, SectionTag::kPositionChanges, matcher_.get_position_changes());
+  save_optional_section(checkpoint, SectionTag::kExposureWatches, exposure_watches_);
   save_optional_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_);
 }
 
@@ -281,6 +286,7 @@ void Engine::load_state(Bytes& checkpoint) {
     unfinished_work_.clear();
   }
   load_optional_section(checkpoint, SectionTag::kPositionChanges, matcher_.get_position_changes());
+  load_optional_section(checkpoint, SectionTag::kExposureWatches, exposure_watches_);
   if (!try_load_section(checkpoint, SectionTag::kScanBudgets, scan_budgets_)) {
     scan_budgets_.clear();
   }
@@ -623,6 +629,7 @@ void Engine::on_request(const Origin& origin, const std::derived_from<EnterReque
     return responses_.write_refusal(origin.gateway_id, request, reason);
   }
   const Side side = unpack_side(request.side);
+  exposure_watches_.record_approval(account, is_buy(side));
   account.reserve_amount(is_buy(side), compute_notional(request.reserve_price, request.quantity));
   const OrderIndex index = orders_.allocate_slot();
   Order& order = *new (&orders_.get_order(index)) Order{.account_index = origin.account_index,
@@ -667,6 +674,9 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const auto& r
   // P1: the gateway sized `additional_reserved` from a view that may predate fills and cancels.
   if (required > available) {
     return responses_.write_refusal(origin.gateway_id, request, RejectReason::kReplaceNotAllowed);
+  }
+  if (required > available - request.additional_reserved) {
+    exposure_watches_.record_approval(origin.account, is_buy(order.side));
   }
   origin.account.reserve_amount(is_buy(order.side), request.additional_reserved);
   book_.on_reduction(order, index, 0);
@@ -793,7 +803,7 @@ void Engine::apply_event(const StreamEvent& event) {
                                   event.get_body<EpochChange>().epoch);
     case EventType::kMassCancelOrdered:
       if (event.sequence == Sequence{}) {
-        return cancel_after_break(event.account_id, event.get_body<BreakCancel>());
+        return check_after_break(event.account_id, event.get_body<BreakCancel>());
       }
       return canceler_.cancel_orders(get_account_index(event.account_id),
                                      {event.get_body<MassCancelOrder>().instrument_id},
@@ -863,16 +873,37 @@ void Engine::apply_control(AccountId account_id, Sequence sequence) {
 }
 
 void Engine::break_trade(const BreakOrder& order) {
-  get_account_index(order.buyer.account_id);  // A match of an earlier generation has not added it.
-  get_account_index(order.seller.account_id);
+  for (const BreakOrder::Party party : {order.buyer, order.seller}) {
+    // A match of an earlier generation has not added the account.
+    exposure_watches_.record_break(accounts_.read_account(get_account_index(party.account_id)));
+  }
   breaker_.break_trade(order, command_time_.wall);
   if (rule_version_ >= RuleVersion::kRelease041) {
     last_trades_.mark_break(order.instrument_id);
   }
 }
 
-void Engine::cancel_after_break(AccountId account_id, const BreakCancel& cancel) {
-  canceler_.cancel_after_break(get_account_index(account_id), cancel);
+void Engine::check_after_break(AccountId account_id, BreakCancel cancel) {
+  using enum BreakCancel::Step;
+  const AccountIndex index = get_account_index(account_id);
+  if (cancel.step == kStartWatch || cancel.step == kReportWatch) {
+    const EngineAccount& account = accounts_.read_account(index);
+    if (cancel.step == kStartWatch) {
+      exposure_watches_.start_watch(account, cancel.event_sequence, cancel.is_buy);
+    }
+    const MoneyCounter counter =
+        exposure_watches_.get_lowest_counter(account, cancel.event_sequence);
+    return channels_.send_message(make_sequencer_node(),
+                                  UsageReport{.account_id = account_id,
+                                              .sequence = cancel.event_sequence,
+                                              .buy_counter = counter,
+                                              .sell_counter = counter});
+  }
+  if (cancel.instrument_id == kNoInstrument &&
+      exposure_watches_.finish_watch(account_id, cancel.event_sequence)) {
+    cancel.step = kKeep;
+  }
+  canceler_.cancel_after_break(index, cancel);
   steps_.add_action([this, sequence = cancel.sequence] {
     unfinished_work_.add_desk_cancel(sequence);
     unfinished_work_.report_finished_commands();
@@ -924,7 +955,7 @@ void Engine::prepare_command(const StreamEvent& event) {
   } else if (is_set_change) {
     jobs_.finish_jobs(accounts_.find_index(event.get_body<EngineSetChange>().account_id));
   } else if (const AccountIndex index = accounts_.find_index(event.account_id);
-             reports_usage(event.type, rule_version_) && index != kNoAccountIndex) {
+             reports_usage(event, rule_version_) && index != kNoAccountIndex) {
     jobs_.settle_account(index);
     if (jobs_.has_cancels(index)) {
       jobs_.finish_jobs(index);

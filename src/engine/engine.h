@@ -5,6 +5,7 @@
 
 #include "channel/service.h"
 #include "engine/conditional_matcher.h"
+#include "engine/exposure_watches.h"
 #include "engine/fence_handler.h"
 #include "engine/stamp_table.h"
 #include "engine/trade_breaker.h"
@@ -147,7 +148,7 @@ class Engine : public Service {
     return auctioneer_.has_halted_cross() && unfinished_work_.is_empty();
   }
   void complete_commands();
-  void cancel_after_break(AccountId account_id, const BreakCancel& cancel);
+  void check_after_break(AccountId account_id, BreakCancel cancel);
   void apply_control(AccountId account_id, Sequence sequence);
   void break_trade(const BreakOrder& order);
   void report_usage(const StreamEvent& event);
@@ -184,6 +185,7 @@ class Engine : public Service {
   Metric& fence_count_;
   Metric& open_order_count_;
 
+  ExposureWatches exposure_watches_;
   StampTable stamps_;
   CredentialSequences credentials_;
   std::function<bool()> checkpoint_condition_ = [] { return true; };

@@ -100,7 +100,7 @@ void MassCanceler::cancel_after_break(AccountIndex account_index, const BreakCan
       {.account_id = accounts_.read_account(account_index).account_id,
        .instrument_id = cancel.instrument_id,
        .match_number = cancel.match_number});
-  if (cancel.max_quantity == BreakCancel::kUnlimited) {
+  if (cancel.step == BreakCancel::Step::kKeep) {
     return;
   }
   steps_.add_step([=, this, index = orders_.get_account_orders(account_index).list.get_first(),

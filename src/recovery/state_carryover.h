@@ -93,6 +93,7 @@ struct SectionCarryover {
     case kInstrumentJobs:
     case kUnfinishedWork:
     case kPositionChanges:
+    case kExposureWatches:
     case kScanBudgets:
     case kFeed:
     // Every group's sections.

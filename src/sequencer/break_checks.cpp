@@ -7,9 +7,10 @@
 namespace kestrel {
 namespace {
 
-void send_cancel(AccountId account_id, const BreakCancel& cancel, EngineMask engines,
-                 EngineCommands& commands) {
-  commands.add_unfinished_command(cancel.sequence, engines);
+using Step = BreakCancel::Step;
+
+void send_step(AccountId account_id, const BreakCancel& cancel, EngineMask engines,
+               EngineCommands& commands) {
   commands.repeat_event(make_event(EventType::kMassCancelOrdered, account_id, cancel), engines);
 }
 
@@ -104,7 +105,8 @@ void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& ord
   const BreakContext context = entry ? entry.mapped() : BreakContext{};
   for (const StreamEvent& event : events) {
     const bool is_buyer = is_buy(event.get_body<TradeBreak>().side);
-    BreakCancel cancel{.is_buy = !is_buyer, .sequence = events[1].sequence};
+    BreakCancel cancel{
+        .is_buy = !is_buyer, .sequence = events[1].sequence, .event_sequence = event.sequence};
     if (may_exceed_limits(state, order) && state.find_ledger(event.account_id)->is_net()) {
       measurements_[event.sequence] = {
           .cancel = cancel, .engines = engines, .awaited_engines = engines};
@@ -118,18 +120,21 @@ void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& ord
     cancel.instrument_id = order.instrument_id;
     cancel.match_number = order.match_number;
     if (const auto max_position = find_max_position(state, order, is_buyer); !max_position) {
-      cancel.max_quantity = BreakCancel::kUnlimited;
+      cancel.step = Step::kKeep;
     } else if (read_position == BreakContext::kTrimmedPosition) {
       cancel.max_quantity = INT64_MIN / 2;  // No later execution makes room.
     } else {
       cancel.max_quantity = *max_position + (is_buyer ? 1 : -1) * (read_position + change);
     }
-    send_cancel(event.account_id, cancel, make_engine_mask(get_engine_id(order.match_number)),
-                commands);
+    const EngineMask engine = make_engine_mask(get_engine_id(order.match_number));
+    commands.add_unfinished_command(cancel.sequence, engine);
+    send_step(event.account_id, cancel, engine, commands);
   }
 }
 
-// The sum is no less than the side's final exposure, unless a later approval has found room.
+// Each sum is no less than the side's final exposure, unless a later approval has found room or a
+// later break has a check of its own. Only the last sum is also no more than the exposure of one
+// instant: the others count an order twice if the account moves it between two engines' reports.
 void BreakChecks::on_usage_report(const ExchangeState& state, EngineId engine_id,
                                   const UsageReport& report, EngineCommands& commands) {
   const auto entry = measurements_.find(report.sequence);
@@ -147,10 +152,26 @@ void BreakChecks::on_usage_report(const ExchangeState& state, EngineId engine_id
   const MoneyCounter carried = ledger.carried_position;
   const Money exposure =
       measurement.counter - (is_buy_side ? carried : MoneyCounter{-carried.units});
-  if (ledger.is_net() && exposure > ledger.balance) {
-    send_cancel(report.account_id, measurement.cancel, measurement.engines, commands);
+  const bool may_exceed_balance = ledger.is_net() && exposure > ledger.balance;
+  Step& step = measurement.cancel.step;
+  if (step == Step::kCancel && !may_exceed_balance) {
+    measurements_.erase(entry);
+    return;
   }
-  measurements_.erase(entry);
+  if (step == Step::kCancel) {
+    commands.add_unfinished_command(measurement.cancel.sequence, measurement.engines);
+    step = Step::kStartWatch;
+  } else if (!may_exceed_balance) {
+    step = Step::kKeep;
+  } else {
+    step = step == Step::kStartWatch ? Step::kReportWatch : Step::kCancel;
+  }
+  send_step(report.account_id, measurement.cancel, measurement.engines, commands);
+  measurement.awaited_engines = measurement.engines;
+  measurement.counter = {};
+  if (step == Step::kCancel || step == Step::kKeep) {
+    measurements_.erase(entry);
+  }
 }
 
 }  // namespace kestrel

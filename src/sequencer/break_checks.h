@@ -56,7 +56,7 @@ class BreakChecks {
  private:
   /// Of one side of a net account.
   struct Measurement {
-    BreakCancel cancel;  // What the engines get if the side exceeds the balance.
+    BreakCancel cancel;  // Its step is the one that the reports answer, or kCancel at first.
     EngineMask engines = 0;
     EngineMask awaited_engines = 0;
     MoneyCounter counter;  // The sum of the side's reported counters.

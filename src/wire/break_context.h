@@ -49,15 +49,24 @@ struct BreakContext {
           .match_number = order.match_number};
 }
 
-/// The body of a kMassCancelOrdered that has no sequence. It cancels an account's buys or sells if
-/// their open quantity exceeds `max_quantity`. The engine answers with CommandProgress::kFinished.
+/// The body of a kMassCancelOrdered that has no sequence: one step of the check of an account's
+/// buys or sells after a break.
 struct BreakCancel {
-  static constexpr std::int64_t kUnlimited = INT64_MAX;  // It only ends the engine's count.
+  enum class Step : std::uint8_t {
+    // These end the check. The engine answers with CommandProgress::kFinished.
+    kCancel,  // Cancels the side if its open quantity exceeds `max_quantity`; see ExposureWatches.
+    kKeep,
+    // Of a net account. The engine answers with a UsageReport for `event_sequence`.
+    kStartWatch,
+    kReportWatch,  // The report has the side's lowest counter since kStartWatch.
+  };
 
-  InstrumentId instrument_id = kNoInstrument;  // kNoInstrument selects all.
+  InstrumentId instrument_id = kNoInstrument;  // kNoInstrument selects all, for a net account.
   Flag is_buy = false;
-  std::array<std::uint8_t, 5> padding{};
-  Sequence sequence{};  // Of the break's last event.
+  Step step{};
+  std::uint32_t padding = 0;
+  Sequence sequence{};        // Of the break's last event.
+  Sequence event_sequence{};  // Of the account's kTradeBroken.
   /// At the break, and negative if the executions alone exceed the limit. The engine adds the
   /// change of the position that it has counted since.
   std::int64_t max_quantity = 0;

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from kestrel_client import BrokenTrade, Executed
+from kestrel_client.messages import Canceled, CancelOrder
 from support.cluster import kill_nodes
 from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
@@ -69,6 +70,20 @@ def test_break_cancels_the_side_that_it_puts_above_a_net_balance(trader, side, i
     trader.cluster.gateways[0].pause()
     trader.break_trade(match_number)
     assert trader.list_quantities() == ([2] if is_above_balance else [1, 2, quantity])
+
+
+def test_break_keeps_the_order_that_a_net_account_moves_between_engines(trader):
+    trader.desk.apply_action("account set-mode 1 net")
+    match_number = trader.execute_match("B", 1)
+    quantity = FULL_QUANTITY * 6 // 10
+    order_id = trader.session.enter_order(quantity, side="S", price=RESTING_PRICES["S"])
+    trader.interrupt_break(match_number, "engine-1")
+    trader.session.expect_report(BrokenTrade)
+    trader.session.send_requests(CancelOrder(order_id, 0))
+    trader.session.expect_report(Canceled, order_id=order_id)
+    trader.rest_order("S", quantity, SYMBOLS[1])
+    trader.finish_break()
+    assert trader.list_quantities() == [quantity]
 
 
 def test_break_cancels_once_an_engine_returns_without_a_repeat(trader):

@@ -252,6 +252,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request, Quantity mi
   check_controls(order, reserve_price);
   set_open_quantity(order, order.accepted_quantity);
   if (reserve_price * order.open_quantity > original.get_reserve_price() * original.open_quantity) {
+    unapproved_sequences_.erase({order.account_id, is_buy(order.side)});
     truth_.check_increase(order, (reserve_price - order.price) * order.open_quantity,
                           control_sequences_[order.account_id]);
   }
@@ -712,9 +713,6 @@ std::int64_t ModelEngine::sum_open_quantity(AccountId account_id, const BreakCan
 
 // The true position decides, so a wrong count makes the engine differ from this model.
 bool ModelEngine::exceeds_position_limit(AccountId account_id, const BreakCancel& cancel) const {
-  if (cancel.max_quantity == BreakCancel::kUnlimited) {
-    return false;
-  }
   const TrueAccount& account = truth_.accounts.at(account_id);
   const std::int64_t max_position =
       cancel.max_quantity + break_positions_.at({account_id, cancel.match_number});
@@ -728,8 +726,13 @@ bool ModelEngine::exceeds_position_limit(AccountId account_id, const BreakCancel
 }
 
 void ModelEngine::cancel_after_break(AccountId account_id, const BreakCancel& cancel) {
-  if (sum_open_quantity(account_id, cancel) > 0 &&
-      (cancel.instrument_id == kNoInstrument || exceeds_position_limit(account_id, cancel))) {
+  std::set<Sequence>& sequences = unapproved_sequences_[{account_id, cancel.is_buy}];
+  if (cancel.step == BreakCancel::Step::kStartWatch) {
+    sequences.insert(cancel.event_sequence);
+  }
+  if (cancel.step == BreakCancel::Step::kCancel && sum_open_quantity(account_id, cancel) > 0 &&
+      (cancel.instrument_id == kNoInstrument ? sequences.contains(cancel.event_sequence)
+                                             : exceeds_position_limit(account_id, cancel))) {
     ++truth_.environment
           .coverage[cancel.instrument_id == kNoInstrument ? "sim_net_cancels_after_breaks"
                                                           : "sim_position_cancels_after_breaks"];

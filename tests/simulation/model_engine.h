@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "simulation/auction_pacer.h"
@@ -115,6 +116,9 @@ class ModelEngine {
   std::map<AccountId, Sequence> control_sequences_;
   std::map<InstrumentId, Sequence> instrument_control_sequences_;
   std::map<AccountId, Fence> fences_;
+  /// The kTradeBroken events of each account and side that no order has raised since its watch
+  /// began.
+  std::map<std::pair<AccountId, bool>, std::set<Sequence>> unapproved_sequences_;
   /// After each break: the shares executed on the side that has lost room, less the other side's.
   std::map<std::pair<AccountId, MatchNumber>, std::int64_t> break_positions_;
   std::map<InstrumentId, ModelAuction> auctions_;

@@ -71,7 +71,7 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
                             Epoch{to_underlying(event.sequence)}};
       }
       if (event.type == EventType::kMassCancelOrdered &&
-          event.get_body<BreakCancel>().max_quantity != BreakCancel::kUnlimited) {
+          event.get_body<BreakCancel>().step == BreakCancel::Step::kCancel) {
         EngineRecord record{EngineRecordType::kCommand, engine_id, kNoGateway, event.account_id};
         record.quantity = event.get_body<BreakCancel>().is_buy ? 1 : 0;
         return record;
