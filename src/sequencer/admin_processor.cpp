@@ -80,7 +80,11 @@ void AdminProcessor::on_message(NodeId peer, const ActionTimeRequest& request, E
 }
 
 void AdminProcessor::on_message(NodeId peer, const AuditRowPart& part, EntryTime /*time*/) {
-  kill_audit_rows_.add_part(peer, part);
+  if (!kill_audit_rows_.add_part(peer, part) &&
+      state_.get_rule_version() >= RuleVersion::kRelease041) {
+    channels_.send_message(
+        peer, ImportFinding{.status = kCapacityExceeded, .request_id = part.key.request_id});
+  }
 }
 
 void AdminProcessor::on_message(NodeId /*peer*/, const AuditRowRelease& release,

@@ -4,12 +4,12 @@
 
 namespace kestrel {
 
-void KillAuditRows::add_part(NodeId peer, const AuditRowPart& part) {
+bool KillAuditRows::add_part(NodeId peer, const AuditRowPart& part) {
   std::vector<char> text = std::move(partial_texts_[peer]);
   partial_texts_.erase(peer);
   if (part.offset != text.size() || part.size > part.text.size() ||
       text_bytes_ + part.offset + part.size > kMaxTextBytes) {
-    return;
+    return !part.is_last || texts_.contains(part.key);
   }
   text.insert(text.end(), part.text.begin(), part.text.begin() + part.size);
   if (!part.is_last) {
@@ -18,6 +18,7 @@ void KillAuditRows::add_part(NodeId peer, const AuditRowPart& part) {
     text_bytes_ += text.size();
     texts_.emplace(part.key, std::move(text));
   }
+  return !part.is_last || texts_.contains(part.key);
 }
 
 void KillAuditRows::release_row(AuditRowKey key) {

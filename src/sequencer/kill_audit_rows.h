@@ -13,12 +13,13 @@ namespace kestrel {
 /// the replicated state is as durable as the kill itself.
 class KillAuditRows {
  public:
-  // A row beyond either limit is dropped, because its kill must not be refused.
+  // A row beyond either limit is dropped, because its kill must not be refused. Its admin node
+  // then confirms the kill only once a disk has the row.
   static constexpr std::size_t kMaxRowCount = 65'536;
   static constexpr std::size_t kMaxTextBytes = 64 << 20;  // Of all rows.
 
-  /// Ignores the repeat of a stored row.
-  void add_part(NodeId peer, const AuditRowPart& part);
+  /// Ignores the repeat of a stored row. Returns false for the last part of a dropped row.
+  bool add_part(NodeId peer, const AuditRowPart& part);
   void release_row(AuditRowKey key);
   void on_channel_closed(NodeId peer) { partial_texts_.erase(peer); }
 

@@ -55,7 +55,8 @@ struct OrderedAdminRequest {
 }
 
 /// One for each request of an import that is invalid or changes something. They precede its first
-/// AdminReply, but not that of a duplicate.
+/// AdminReply, but not that of a duplicate. Under rule version 4, a control gets one with
+/// kCapacityExceeded if the sequencer has dropped its audit row.
 struct ImportFinding {
   MessageType type = MessageType::kImportFinding;
   RequestStatus status{};

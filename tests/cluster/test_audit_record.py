@@ -189,6 +189,36 @@ def test_rows_of_many_kills_with_long_reasons_are_recovered(start_exchange):
     wait_for_value(lambda: count_kill_rows(cluster), 0)
 
 
+def test_kill_beyond_the_sequencers_rows_applies_but_is_confirmed_only_with_a_disk(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    node = cluster.nodes["admin-0"]
+    cluster.nodes["admin-1"].kill()
+    wait_until((node.data_directory / "reserved-space").exists)
+    shutil.rmtree(node.data_directory)
+    text = "\x01" * 200  # The row has 6 bytes for each.
+
+    def send_kill(account_id, request_id):
+        return post_action(node, "account kill", {"account_id": account_id, "reason": text,
+                                                  "operator": text, "request_id": request_id})
+
+    row_limit = (64 << 20) // (3 * 6 * len(text))
+    with ThreadPoolExecutor(16) as executor:
+        for _ in range(row_limit // 256 + 1):
+            statuses = {status for status, _ in executor.map(send_kill, [1] * 256, [text] * 256)}
+            if statuses != {200}:
+                break
+    status, reply = send_kill(2, text[1:] + "2")
+    assert (status, "audit row" in reply.get("error", "")) == (504, True), reply
+    assert desk.fetch_json("account show 2")["killed"]
+
+    node.data_directory.mkdir()
+    wait_until(lambda: send_kill(2, text[1:] + "2")[0] == 200)
+    node.kill()
+    cluster.start_nodes()
+    assert "applied" in {record["outcome"] for record in desk.fetch_audit_records("--account-id=2")}
+
+
 @pytest.mark.parametrize("location, procedure", [
     *itertools.product(["spool", "fallback"], ["up", "backup", "new-generation"]),
     ("spool", "backup-and-spool")])

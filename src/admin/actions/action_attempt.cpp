@@ -288,6 +288,11 @@ bool ActionAttempt::check_outcome_record() {
   if (copies->count == 0 && result_ && !carries_record()) {
     result_ =
         make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
+  } else if (copies->count == 0 && result_ && !reply_->get_findings().empty()) {
+    result_ = make_api_error(kOutcomeUnknown,
+                             "the action is in effect, but neither a disk nor the sequencer, "
+                             "which is at its limit, has its audit row: {}",
+                             copies->error_message);
   }
   if (result_ && submission_.check_completion && !submission_.batch.empty()) {
     begin_completion();

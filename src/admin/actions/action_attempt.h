@@ -16,7 +16,8 @@ namespace kestrel::admin {
 /// engine, so no number of waiting actions delays a kill switch.
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
-/// Only a control proceeds without that: its request carries its record to the sequencer.
+/// Only a control proceeds without that: its request carries its record to the sequencer. If that
+/// has no room for it, the control's confirmation needs a disk too.
 /// If the cluster has a standby, an applied action is confirmed only once that has synced it
 /// and its outcome's record.
 class ActionAttempt {

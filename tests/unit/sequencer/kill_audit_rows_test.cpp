@@ -1,6 +1,5 @@
 #include "sequencer/kill_audit_rows.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace kestrel {
@@ -10,10 +9,14 @@ constexpr NodeId kAdmin{Role::kAdmin};
 
 AuditRowKey make_key(std::uint64_t number) { return {RequestId{number}}; }
 
-void add_row(KillAuditRows& rows, std::uint64_t number, std::string_view text) {
+/// Returns whether the row is stored.
+bool add_row(KillAuditRows& rows, std::uint64_t number, std::string_view text) {
+  bool is_stored = true;
   for (const AuditRowPart& part : split_audit_row(make_key(number), text)) {
-    rows.add_part(kAdmin, part);
+    is_stored = rows.add_part(kAdmin, part);
+    EXPECT_TRUE(is_stored || part.is_last);
   }
+  return is_stored;
 }
 
 TEST(KillAuditRowsTest, KeepsWholeRowsOnceUntilTheirRelease) {
@@ -31,30 +34,20 @@ TEST(KillAuditRowsTest, KeepsWholeRowsOnceUntilTheirRelease) {
   EXPECT_EQ(rows.get_state_size(), 0U);
 }
 
-TEST(KillAuditRowsTest, DropsRowsBeyondEitherLimit) {
+TEST(KillAuditRowsTest, DropsAndReportsRowsBeyondEitherLimit) {
   for (const std::size_t size : {std::size_t{1}, KillAuditRows::kMaxTextBytes / 4}) {
     const std::size_t capacity =
         std::min(KillAuditRows::kMaxRowCount, KillAuditRows::kMaxTextBytes / size);
     KillAuditRows rows;
     for (std::size_t number = 0; number <= capacity; ++number) {
-      add_row(rows, number, std::string(size, 'x'));
+      ASSERT_EQ(add_row(rows, number, std::string(size, 'x')), number < capacity);
     }
+    EXPECT_TRUE(add_row(rows, 0, std::string(size, 'x')));
     EXPECT_EQ(rows.get_state_size(), capacity * size);
     rows.release_row(make_key(0));
     add_row(rows, capacity, "y");
     EXPECT_EQ(rows.list_rows(make_key(capacity), 1).at(0).text, "y");
   }
-}
-
-/// Expected to fail: audit_row_beyond_capacity in journal/bugs.
-TEST(KillAuditRowsTest, KnownBugKeepsTheRowOfEveryKill) {
-  KillAuditRows rows;
-  for (std::size_t number = 0; number <= KillAuditRows::kMaxRowCount; ++number) {
-    add_row(rows, number, "x");
-  }
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(rows.list_rows(make_key(KillAuditRows::kMaxRowCount), 1).size(), 1U),
-      "Which is: 0");
 }
 
 }  // namespace
