@@ -36,4 +36,4 @@ A zero keeps today's meaning in all of the space below.
 
 ## What rule version 4 changed
 
-The genesis has the rule version. A creation supersedes earlier settings of its subject, and a call or uncross those of the other scope. A change of firm or operator restarts a pending withdrawal. A change of firm is recorded, and is a control (`kAccountMoved`). A deleted login keeps its firm, and a login has its generation. A repeated kill names its firm. A usage measurement excludes later trades, and a gross account that can have no order retains only its fills. A transfer has its id's text (`TransferRequest`), and a secret claim a sequence. An instrument import reports every refusal. The sequencer keeps an account's earlier runs. A break resets the last price (`kLastPriceSet`), a listing keeps its reference price, and a new generation a call's duration. Log segments have version 4, checkpoints are compressed, a journal row holds a whole trade, and audit lines state their offset. The sequencer and the genesis have each account's highest executed order id of the day. A break has a context, and cancels orders above a limit. Halts, bands and filtered cancels are paged, and a command can finish after its confirmation. Datagram kinds 239, 242-243 and 246-247.
+The genesis has the rule version. A creation supersedes earlier settings of its subject, and a call or uncross those of the other scope. A change of firm or operator restarts a pending withdrawal. A change of firm is recorded, and is a control (`kAccountMoved`). A deleted login keeps its firm, and a login has its generation. A repeated kill names its firm. A usage measurement excludes later trades, and a gross account that can have no order retains only its fills. A transfer has its id's text (`TransferRequest`), and a secret claim a sequence. An instrument import reports every refusal. The sequencer resolves the symbol of a restriction or cancel, and reports a dropped audit row. The sequencer keeps an account's earlier runs. A break resets the last price (`kLastPriceSet`), a listing keeps its reference price, and a new generation a call's duration. Log segments have version 4, checkpoints are compressed, a journal row holds a whole trade, and audit lines state their offset. The sequencer and the genesis have each account's highest executed order id of the day. A break has a context, and cancels orders above a limit. Halts, bands and filtered cancels are paged, and a command can finish after its confirmation. Datagram kinds 239, 242-243 and 246-247.

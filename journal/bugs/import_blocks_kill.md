@@ -18,10 +18,23 @@ is sent 1 s after a limit or restriction reached the sequencer is accepted. It f
 A control that names a symbol resolved it behind a read barrier, so it reached the sequencer only after the import, and trading could resume first. A cached
 symbol could name a delisted instrument, so under rule version 4 the sequencer resolves it (`SymbolRequest`). `test_no_urgent_control_needs_a_read_barrier` runs each control without barriers.
 
+An import beside which no control waited also refused orders on a busy host, which the test hid with `silence_timeout=30s`. There were three causes:
+
+| Cause | Fix | Test |
+|---|---|---|
+| A backup ran up to 120,000 events ahead of the leader, and its status made each gateway fetch them as a gap | A backup's status omits an unfinished request. A gateway fetches what the leader has yet to publish in parts of 8,192 events, and decides its orders between them | `FastBackupTest` |
+| A poll applied up to 1 MiB of the engines' usage reports, which follow the import. Each costs as much as a row, so heartbeats waited | They apply in slices of 64, like rows | `FirmTest.SliceHasAtMost64UsageReportsAcrossCommands` |
+| The leader took its own long polls for a slow CPU and handed over, although a successor serves only after the import | A slow leader first finishes its command | `SlowLeaderTest.SlowLeaderHandsOverOnlyAfterItsLongCommand` |
+
+`test_queries_and_refused_controls_during_an_import_refuse_no_order` now has the default `silence_timeout`. Beside 6 to 12 busy processes on three CPUs, 2 of 6 such updates refused orders before, and 0 of 4 after.
+Fetching in parts alone failed: a backup in an import serves one window for each poll, so the gateway's confirmation expired.
+
 Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
 import's limit. An import beside which no control waits refuses nothing.
  A firm's control of its own account stops the other firms too, because otherwise their orders would
 still execute against that account's.
+
+If the leader fails during an import, trading stops until its successor has finished that import.
 
 Measured: 16 kills and limits at eight points of an update of 199,000 rows, through the admin node that uploads it, on four CPUs of a busy host. The last accepted
 order was sent at most 0.78 s after the control, which was confirmed after at most 3.1 s.

@@ -162,6 +162,10 @@ void Leader::check_own_speed() {
       !(first.readiness.can_lead || second.readiness.can_lead)) {
     return;
   }
+  // A successor would serve nobody until it had finished the same command.
+  if (applier_.is_command_unfinished()) {
+    return;
+  }
   spdlog::warn("{}: handing over, because its {} is slower than the backups'", group_.name,
                slow_part);
   yield_end_time_ = now + kMaxYieldTime + get_min_round_trip_time();

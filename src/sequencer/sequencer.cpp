@@ -107,6 +107,7 @@ void Sequencer::on_view_started(const ViewGap& gap) {
 
 void Sequencer::resume_command() {
   const std::uint32_t day_number = state_.get_market().day_number;
+  usage_report_count_ = 0;
   admin_.resume_request();
   apply_messages(deferred_messages_);
   record_day_start(day_number);
@@ -181,16 +182,17 @@ void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& tran
   }
 }
 
-// Leaves in `messages` those that follow an unfinished request.
+// Leaves in `messages` those that follow an unfinished request or a full slice.
 void Sequencer::apply_messages(Bytes& messages) {
-  while (!messages.empty() && !admin_.has_unfinished_request()) {
+  while (!messages.empty() && !has_unfinished_command()) {
     if (get_message_type(messages) == MessageType::kTrade) [[likely]] {
       messages = messages.subspan(apply_trades(messages));
     } else {
       dispatch_message(command_peer_, consume_message(messages));
+      dispatch_sequence_ = state_.get_last_sequence();
     }
   }
-  if (state_.are_sequences_exhausted() && !admin_.has_unfinished_request()) [[unlikely]] {
+  if (state_.are_sequences_exhausted() && !has_unfinished_command()) [[unlikely]] {
     admin_.close_market();
   }
 }
@@ -257,6 +259,7 @@ void Sequencer::on_message(NodeId engine, const CommandApplied& confirmation) {
 
 void Sequencer::on_message(NodeId engine, const UsageReport& report) {
   admin_.on_usage_report(engine, report);
+  ++usage_report_count_;
 }
 
 void Sequencer::on_message(NodeId /*engine*/, const MoveReport& report) {

@@ -22,7 +22,7 @@ class Sequencer final : public Service {
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void set_rule_version(RuleVersion version) override;
   [[nodiscard]] bool has_unfinished_command() const override {
-    return admin_.has_unfinished_request();
+    return admin_.has_unfinished_request() || usage_report_count_ == kUsageReportsPerSlice;
   }
   void resume_command() override;
   void on_log_time_skipped(std::uint32_t milliseconds) override {
@@ -36,6 +36,10 @@ class Sequencer final : public Service {
     return state_.get_state_size() + admin_.get_state_size();
   }
 
+  /// No event after it belongs to a request that can have been confirmed.
+  [[nodiscard]] Sequence get_finished_sequence() const {
+    return admin_.has_unfinished_request() ? dispatch_sequence_ : kMaxSequence;
+  }
   [[nodiscard]] const ExchangeState& get_state() const { return state_; }
   [[nodiscard]] const RequestLog& get_request_log() const { return admin_.get_request_log(); }
   [[nodiscard]] const LoginRecords& get_login_records() const {
@@ -48,6 +52,10 @@ class Sequencer final : public Service {
   void answer_trade_lookup(const Datagram& datagram, Transport& transport) const;
 
  private:
+  /// An import is followed by a report from each engine for each row, and one can take 5 us. The
+  /// slices bound a poll, and change no result.
+  static constexpr int kUsageReportsPerSlice = 64;
+
   void repeat_added_instruments();
   void record_day_start(std::uint32_t previous_day_number);
   void apply_messages(Bytes& messages);
@@ -83,8 +91,10 @@ class Sequencer final : public Service {
   DayClock day_clock_;
   NodeId command_peer_;
   EntryTime command_time_;
-  ByteBuffer deferred_buffer_;  // The messages of this command that follow an unfinished request.
-  Bytes deferred_messages_;     // The unread part of `deferred_buffer_`.
+  ByteBuffer deferred_buffer_;    // The messages of this command that follow an unfinished request.
+  Bytes deferred_messages_;       // The unread part of `deferred_buffer_`.
+  Sequence dispatch_sequence_{};  // The last one after the newest call of dispatch_message.
+  int usage_report_count_ = 0;    // In the current slice, which can span commands.
   /// The first `unpublished_count_` await the sink. There are none outside apply_trades.
   alignas(sizeof(StreamEvent)) std::array<StreamEvent, 128> reports_;
   std::size_t unpublished_count_ = 0;

@@ -134,9 +134,7 @@ def test_no_urgent_control_needs_a_read_barrier(start_exchange):
 
 
 def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
-    # An overloaded host can leave the stream silent or unconfirmed for the default silence_timeout.
-    # The leader reports a stop of trading explicitly, which opens a gap at any silence_timeout.
-    cluster = start_exchange("gateway.gap_timeout=200ms", "stream.silence_timeout=30s")
+    cluster = start_exchange("gateway.gap_timeout=200ms")
     desk = RiskDesk(cluster)
     viewer = desk.create_operator("vera", "viewer", "default")
     operator = create_firm_operator(desk)

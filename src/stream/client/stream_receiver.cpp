@@ -24,6 +24,10 @@ constexpr Duration kAheadTimeout = 500ms;
 /// It exceeds the cost of an event, or each step would lengthen the next.
 constexpr Duration kTimePerStepEvent = 200ns;
 constexpr std::size_t kMaxStepBacklog = 4096;
+/// One round trip fetches this many events.
+constexpr std::uint64_t kCatchUpEventCount = 8192;
+/// Lets the gateway decide the orders that have waited for those events.
+constexpr Duration kCatchUpPause = 1ms;
 
 /// A late report only overstates exposure, but any other event must bind the next order.
 bool is_trade_report(const StreamEvent& event) { return event.type == EventType::kTradeReport; }
@@ -130,8 +134,36 @@ bool StreamReceiver::expect_end(const StreamEnd& end, MonotonicTime now) {
   return get_received_sequence() >= end.last_sequence;
 }
 
+/// In a long command, a backup can be seconds ahead of the leader. Orders wait for each fetch, so
+/// the events that the leader has yet to publish are fetched in parts.
+void StreamReceiver::catch_up_with_backup(MonotonicTime now) {
+  if (fetcher_.has_gap()) {
+    catch_up_time_.reset();
+  } else if (!catch_up_time_) {
+    catch_up_time_ = now + kCatchUpPause;
+  } else if (now >= *catch_up_time_) {
+    catch_up_time_.reset();
+    apply_step(SIZE_MAX);
+    fetcher_.get_selector().on_reply(end_source_);  // The other backup may lack them too.
+    fetcher_.extend_range(std::min(
+        pending_end_->last_sequence,
+        std::max(get_received_sequence(), leader_end_.last_sequence) + kCatchUpEventCount));
+  }
+}
+
+bool StreamReceiver::is_leader_behind_end() const {
+  return !error_ && get_received_sequence() < pending_end_->last_sequence &&
+         leader_end_.request_time >= pending_end_->request_time &&
+         leader_end_.last_sequence + kCatchUpEventCount < pending_end_->last_sequence;
+}
+
 void StreamReceiver::confirm_end(MonotonicTime now) {
-  if (pending_end_ && expect_end(*pending_end_, now)) {
+  if (!pending_end_) {
+    return;
+  }
+  if (now >= pending_end_->deadline && is_leader_behind_end()) [[unlikely]] {
+    catch_up_with_backup(now);
+  } else if (expect_end(*pending_end_, now)) {
     confirmation_deadline_ =
         std::max(confirmation_deadline_, pending_end_->request_time + config_.silence_timeout);
     pending_end_.reset();
@@ -268,6 +300,10 @@ void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now
   if (is_gateway_ && !is_probing_ && (was_probing || !is_silent(now)) &&
       (reply->is_leader || reply->is_current_backup)) {
     const MonotonicTime deadline = reply->request_time + config_.silence_timeout / 4;
+    if (reply->is_leader && reply->request_time >= leader_end_.request_time) {
+      leader_end_ = {reply->request_time, reply->last_sequence};
+    }
+    end_source_ = pending_end_ ? end_source_ : datagram.source;
     pending_end_ = pending_end_.value_or(StreamEnd{reply->request_time, reply->last_sequence,
                                                    std::max(deadline, now + kMinProbeInterval)});
     confirm_end(now);

@@ -73,6 +73,9 @@ class StreamReceiver {
   void on_status_reply(const Datagram& datagram, MonotonicTime now);
   void on_unconfirmed_position(const StatusReply& reply, bool is_interrupted);
   void confirm_end(MonotonicTime now);
+  // These require `pending_end_`.
+  [[nodiscard]] bool is_leader_behind_end() const;
+  void catch_up_with_backup(MonotonicTime now);
   void add_live_events(SequenceRange range, MonotonicTime now);
   void apply_step(std::size_t max_count);
   void send_status_request(NodeId replica, MonotonicTime now);
@@ -105,7 +108,10 @@ class StreamReceiver {
   MonotonicTime step_time_;
   Sequence published_sequence_{};  // The end of the newest live packet.
   StreamPosition position_;
-  std::optional<StreamEnd> pending_end_;  // From a StatusReply.
+  std::optional<StreamEnd> pending_end_;        // From a StatusReply.
+  NodeId end_source_;                           // Of that reply.
+  StreamEnd leader_end_;                        // From the leader's newest StatusReply.
+  std::optional<MonotonicTime> catch_up_time_;  // Of the next part.
   Sequence released_sequence_{};
   std::optional<Error> error_;
   std::optional<MonotonicTime> ahead_time_;  // Since then, the leader has been behind this node.

@@ -14,6 +14,7 @@ namespace kestrel {
 struct LogProgress {
   std::uint64_t applied_index = 0;  // Excludes an unfinished command.
   LeaderProgress leader;
+  Sequence finished_sequence = kMaxSequence;  // Later events are of an unfinished request.
 };
 
 /// Answers BarrierRequests. A backup can apply and confirm an entry before the leader knows that it

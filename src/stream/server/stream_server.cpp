@@ -91,6 +91,7 @@ void StreamServer::on_poll(MonotonicTime now, StreamRole role, const LogProgress
     return;
   }
   role_ = role;
+  finished_sequence_ = progress.finished_sequence;
   poll_time_ = now;
   subscribers_.on_poll(now);
   publisher_.on_poll(now, role == StreamRole::kLeader, progress.leader.view);
@@ -162,9 +163,14 @@ void StreamServer::on_status_request(const Datagram& datagram, MonotonicTime now
   const StreamRole role = now - poll_time_ <= max_poll_interval_ ? role_ : StreamRole::kNone;
   const bool is_blocked =
       is_trading_blocked_ && source.role == Role::kGateway && role != StreamRole::kNone;
+  // A backup can be far ahead of the leader in an import. A gateway would hold its orders to fetch
+  // those events, although the import binds nobody until it has finished.
+  const Sequence max_sequence = role == StreamRole::kCurrentBackup && source.role == Role::kGateway
+                                    ? std::max(finished_sequence_, request->known_sequence)
+                                    : kMaxSequence;
   const StatusReply reply{
       .request_time = request->request_time,
-      .last_sequence = get_last_sequence(),
+      .last_sequence = std::min(get_last_sequence(), max_sequence),
       .position = state_.get_position(std::min(request->applied_sequence, get_last_sequence())),
       .check = state_.check_position(request->position),
       .is_leader = !is_blocked && role == StreamRole::kLeader,

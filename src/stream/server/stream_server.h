@@ -94,6 +94,7 @@ class StreamServer {
   BarrierServer barrier_server_;
   LedgerBackup ledger_backup_;
   Sequence released_sequence_{};  // The services and the current day need no event through this.
+  Sequence finished_sequence_ = kMaxSequence;  // See LogProgress.
   StreamRole role_ = StreamRole::kNone;
   bool is_trading_blocked_ = false;
   MonotonicTime poll_time_;

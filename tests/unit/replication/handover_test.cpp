@@ -143,6 +143,19 @@ TEST_F(SlowLeaderTest, LeaderWithASlowLinkHandsOver) {
   expect_one_handover();
 }
 
+TEST_F(SlowLeaderTest, SlowLeaderHandsOverOnlyAfterItsLongCommand) {
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    get_chain(index).long_command_step_count = SIZE_MAX;
+  }
+  ASSERT_TRUE(get_replica(0).propose(HashChain::kLongCommandTag, ByteBuffer(8), read_clocks(0)));
+  hosts[0].disk_completion_probability = 0.0003;
+  EXPECT_FALSE(run_until([&] { return get_state(0) != "leader"; }, 2'500ms));
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    get_chain(index).long_command_step_count = get_chain(index).remaining_step_count = 1;
+  }
+  expect_one_handover();
+}
+
 TEST_F(SlowLeaderTest, LeaderWhoseInputDelayExceedsTheYieldTimeHandsOver) {
   proposal_probability = 0;
   while (hosts[0].input_delay < 1'500ms) {  // No step causes a timeout.

@@ -1392,6 +1392,22 @@ TEST_F(FirmTest, CreditFallsOnlyWithEveryEnginesReportOfTheNewestChange) {
   EXPECT_EQ(get_credit(), 700);
 }
 
+TEST_F(FirmTest, SliceHasAtMost64UsageReportsAcrossCommands) {
+  const UsageReport report{.account_id = kAccount, .sequence = set_balance(1, 100)};
+  const auto apply_reports = [&](std::uint8_t engine_index, std::span<const UsageReport> reports) {
+    sequencer_->on_messages(make_engine_node(EngineId{engine_index}), std::as_bytes(reports), {});
+  };
+  apply_reports(0, {&report, 1});
+  std::vector reports(63, UsageReport{.account_id = kAccount});
+  reports.push_back(report);
+  apply_reports(1, reports);
+  ASSERT_TRUE(sequencer_->has_unfinished_command());
+  EXPECT_EQ(get_credit(), 1'000);
+  sequencer_->resume_command();
+  EXPECT_FALSE(sequencer_->has_unfinished_command());
+  EXPECT_EQ(get_credit(), 100);
+}
+
 TEST_F(FirmTest, SwitchToGrossModeRetainsAllCreditUntilItsUseIsMeasured) {
   change_firm(1, FirmAction::kSetLimit);
   send_request(2, make_event(EventType::kExposureModeSet, kAccount, ExposureMode::kNet));

@@ -54,6 +54,52 @@ TEST_P(CurrencyTest, StaysCurrentWhileOnlyBackupsReceiveItsRequests) {
   EXPECT_FALSE(run_until([&] { return !is_current(); }, 1s));
 }
 
+class FastBackupTest : public CurrencyTest {
+ protected:
+  static constexpr std::size_t kEventCount = 100'000;
+
+  /// Only one backup applies kEventCount further events.
+  void SetUp() override {
+    config_.replication.segment_bytes = 64 << 20;
+    config_.stream.retention_event_count = 2 * kEventCount;
+    config_.stream.silence_timeout = 1s;
+    CurrencyTest::SetUp();
+    backup_role_ = StreamRole::kCurrentBackup;
+    latency_ = 2ms;
+    for (std::size_t index = 1; index <= kEventCount; ++index) {
+      const StreamEvent event = make_import_event(get_last_sequence() + index);
+      servers_[2]->append_events({&event, 1});
+    }
+  }
+
+  static StreamEvent make_import_event(Sequence sequence) {
+    StreamEvent event = make_event(EventType::kCreditRetained, kNoAccount,
+                                   AccountAmount{.account_id = kOtherAccount});
+    event.sequence = sequence;
+    return event;
+  }
+};
+
+TEST_P(FastBackupTest, EventsOfItsUnfinishedRequestHoldNoOrder) {
+  log_progress_.finished_sequence = get_last_sequence();
+  EXPECT_FALSE(run_until([&] { return !is_current(); }, 3s));
+}
+
+TEST_P(FastBackupTest, FinishedEventsAreFetchedInPartsThatEachHoldOrdersForOneRoundTrip) {
+  MonotonicTime current_time = now_;
+  EXPECT_TRUE(run_until(
+      [&] {
+        current_time = is_current() ? now_ : current_time;
+        return get_subscriber().get_applied_sequence() == get_last_sequence() + kEventCount ||
+               now_ - current_time > 5 * latency_;
+      },
+      config_.stream.silence_timeout));
+  EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence() + kEventCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FastBackupTest,
+                         testing::Values(StreamFanout::kMulticast, StreamFanout::kPartitioned));
+
 TEST_P(CurrencyTest, SlowLinkFromTheLeaderLeavesTheStreamLive) {
   backup_role_ = StreamRole::kCurrentBackup;
   for (const int percentage : {60, 150, 1000}) {
