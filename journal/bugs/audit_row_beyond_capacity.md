@@ -1,15 +1,18 @@
-# audit_row_beyond_capacity: a kill's audit row can be lost after 65,536 unsynced controls
+# audit_row_beyond_capacity: a confirmed kill's audit row could be lost after 65,536 unsynced controls
 
-Status: open
+Status: fixed under rule version 4
 
-Found by: a model tester, who compared the guarantees with the admin nodes' reference. It was not reproduced on a running cluster.
+Found by: a model tester, who compared the guarantees with the admin nodes' reference.
 
-Symptom: The guarantees say that a kill's audit row survives whatever the kill survives. While no admin node can sync, the sequencer keeps
-65,536 rows or 64 MiB. A further kill applies, and its row is lost if its admin node then ends.
+Symptom: While no admin node can sync, the sequencer keeps 65,536 rows or 64 MiB. A further kill was confirmed, and its row was lost if its admin node then ended.
 
-Cause: A kill is never refused, and the sequencer's replicated state is bounded.
+Cause: The admin node assumed that the sequencer had kept the row.
 
-Fix: None. No bounded state has the rows of unboundedly many kills, so one of the two rules must give way at some count. Reserving rows for
-kills, which other controls now share, would make it rarer.
+Fix: The sequencer reports a dropped row before its reply. The control applies at once, but is confirmed only if an admin node's disk has the row. Otherwise the outcome is unknown, and the error says that the control is in effect.
+The same holds for every control.
 
-Test: `KillAuditRowsTest.KnownBugKeepsTheRowOfEveryKill` is an expected failure.
+A kill that is never confirmed can still lose its row. No bounded state has the rows of unboundedly many kills, and a kill is never refused.
+
+Test: `test_kill_beyond_the_sequencers_rows_applies_but_is_confirmed_only_with_a_disk` and `KillAuditRowsTest.DropsAndReportsRowsBeyondEitherLimit`.
+
+Cost: Beyond that limit, and until an admin node's disk works, a control exits with 2.

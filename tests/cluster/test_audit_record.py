@@ -16,6 +16,7 @@ from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.small_disk import SmallDisk
 from support.waiting import wait_for_value, wait_until
+from test_request_outcomes import post_action
 
 
 def send_transfer(node, action, amount, request_id):
@@ -196,24 +197,23 @@ def test_kill_beyond_the_sequencers_rows_applies_but_is_confirmed_only_with_a_di
     cluster.nodes["admin-1"].kill()
     wait_until((node.data_directory / "reserved-space").exists)
     shutil.rmtree(node.data_directory)
-    text = "\x01" * 200  # The row has 6 bytes for each.
+    text = "\x01" * 195  # The row has 6 bytes for each.
+    max_row_count = (64 << 20) // (3 * 6 * len(text))
 
-    def send_kill(account_id, request_id):
-        return post_action(node, "account kill", {"account_id": account_id, "reason": text,
-                                                  "operator": text, "request_id": request_id})
+    def send_kill(account_id, number):
+        return post_action(node, "account kill", {
+            "account_id": account_id, "reason": text, "operator": text,
+            "request_id": f"{text}{number}"})
 
-    row_limit = (64 << 20) // (3 * 6 * len(text))
-    with ThreadPoolExecutor(16) as executor:
-        for _ in range(row_limit // 256 + 1):
-            statuses = {status for status, _ in executor.map(send_kill, [1] * 256, [text] * 256)}
-            if statuses != {200}:
-                break
-    status, reply = send_kill(2, text[1:] + "2")
+    with ThreadPoolExecutor(128) as executor:
+        statuses = list(executor.map(lambda number: send_kill(1, number)[0], range(max_row_count)))
+    assert statuses[0] == 200
+    status, reply = send_kill(2, max_row_count)
     assert (status, "audit row" in reply.get("error", "")) == (504, True), reply
     assert desk.fetch_json("account show 2")["killed"]
 
     node.data_directory.mkdir()
-    wait_until(lambda: send_kill(2, text[1:] + "2")[0] == 200)
+    wait_until(lambda: send_kill(2, max_row_count)[0] == 200)
     node.kill()
     cluster.start_nodes()
     assert "applied" in {record["outcome"] for record in desk.fetch_audit_records("--account-id=2")}
