@@ -11,6 +11,9 @@ namespace {
 /// A job advances by one order in this time even if its gateway confirms nothing.
 constexpr Duration kMaxTimePerOrder = 10us;
 constexpr std::int64_t kUrgentPageFactor = 16;
+/// The commit's latency bounds the rate of pages, and a command times out after 30 s. So from this
+/// age on, the pages of the risk desk's cancels double each second, up to kUrgentPageFactor.
+constexpr Duration kPageGrowthAge = 4s;
 constexpr std::size_t kMaxJobCount = 512;  // Of an account, with the answers.
 /// Between two pages. The orders outside a band are the best ones, so one taker would reach all.
 constexpr std::uint32_t kMaxCanceledMakerCount = BookJobs::kPageSize;
@@ -305,31 +308,49 @@ void BookJobs::run_page(LogTime time, bool is_urgent) {
   page_count_.add();
   canceled_maker_count_ = 0;
   const std::int64_t due_count = (time - std::exchange(page_time_, time)) / kMaxTimePerOrder;
+  const std::int64_t desk_page_size = update_desk_page_size(time);
   if (!queues_.empty()) {
-    run_account_page(due_count, is_urgent);
+    run_account_page(due_count, desk_page_size, is_urgent);
   }
   if (!instrument_jobs_.is_empty()) {
-    run_instrument_page(due_count);
+    run_instrument_page(due_count, desk_page_size);
   }
 }
 
+std::int64_t BookJobs::update_desk_page_size(LogTime time) {
+  if (rule_version_ < RuleVersion::kRelease041 ||
+      (!has_desk_cancels() && instrument_jobs_.is_empty())) {
+    desk_start_time_ = LogTime::max();
+    return page_size_;
+  }
+  desk_start_time_ = std::min(desk_start_time_, time);
+  std::int64_t factor = 1;
+  for (Duration age = kPageGrowthAge; age <= time - desk_start_time_ && factor < kUrgentPageFactor;
+       age += 1s) {
+    factor *= 2;
+  }
+  return factor * page_size_;
+}
+
 // The gateway reads other accounts' responses after the page, so little may be unconfirmed there.
-std::int64_t BookJobs::get_free_count(AccountIndex account_index) const {
+std::int64_t BookJobs::get_free_count(AccountIndex account_index, std::int64_t page_size) const {
   const GatewayId owner = accounts_.read_account(account_index).owner;
   const auto unconfirmed_count = static_cast<std::int64_t>(
       owner == kNoGateway
           ? 0
           : channels_.get_channel(make_gateway_node(owner)).state.outbound.get_count());
-  return std::int64_t{page_size_} * 3 / 2 - unconfirmed_count;
+  return page_size * 3 / 2 - unconfirmed_count;
 }
 
-void BookJobs::run_account_page(std::int64_t due_count, bool is_urgent) {
+void BookJobs::run_account_page(std::int64_t due_count, std::int64_t desk_page_size, bool is_urgent) {
   const auto entry = queues_.upper_bound(page_account_index_);
   page_account_index_ = (entry == queues_.end() ? queues_.begin() : entry)->first;
+  const bool has_desk_cancel =
+      std::ranges::any_of(queues_.at(page_account_index_).jobs, &Job::is_desk_cancel);
+  const std::int64_t page_size = has_desk_cancel ? desk_page_size : page_size_;
   std::int64_t count = std::clamp<std::int64_t>(
-      std::max(get_free_count(page_account_index_), due_count), 1, page_size_);
-  if (is_urgent &&
-      std::ranges::any_of(queues_.at(page_account_index_).jobs, &Job::is_desk_cancel)) {
+      std::max(get_free_count(page_account_index_, page_size), due_count), 1, page_size);
+  if (is_urgent && has_desk_cancel) {
     count = kUrgentPageFactor * page_size_;
   }
   steps_.add_step([this, account_index = page_account_index_, count]() mutable {
@@ -338,9 +359,9 @@ void BookJobs::run_account_page(std::int64_t due_count, bool is_urgent) {
 }
 
 // The page ends at the first order whose gateway is behind. The instruments take turns.
-void BookJobs::run_instrument_page(std::int64_t due_count) {
+void BookJobs::run_instrument_page(std::int64_t due_count, std::int64_t page_size) {
   steps_.add_step(
-      [this, due_count, instrument_id = page_instrument_id_, count = std::int64_t{0}]() mutable {
+      [this, due_count, page_size, instrument_id = page_instrument_id_, count = std::int64_t{0}]() mutable {
         if (instrument_jobs_.is_empty()) {
           return true;
         }
@@ -350,8 +371,8 @@ void BookJobs::run_instrument_page(std::int64_t due_count) {
           clear_if_finished();
           return false;
         }
-        if (count >= page_size_ || (count >= std::max<std::int64_t>(due_count, 1) &&
-                                    get_free_count(orders_.read_order(index).account_index) <= 0)) {
+        if (count >= page_size || (count >= std::max<std::int64_t>(due_count, 1) &&
+                                    get_free_count(orders_.read_order(index).account_index, page_size) <= 0)) {
           page_instrument_id_ = static_cast<InstrumentId>(to_underlying(instrument_id) + 1);
           return true;
         }
@@ -405,20 +426,21 @@ void BookJobs::clear() {
   page_instrument_id_ = {};
   instrument_job_number_ = 0;
   canceled_maker_count_ = 0;
+  desk_start_time_ = LogTime::max();
   channels_.set_continuous_timer(false);
 }
 
 void BookJobs::save_selections(CheckpointWriter& checkpoint) const {
   if (!is_empty() && pages_selections()) {
     save_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
-                 page_instrument_id_, instrument_job_number_, canceled_maker_count_);
+                 page_instrument_id_, instrument_job_number_, canceled_maker_count_, desk_start_time_);
   }
 }
 
 void BookJobs::load_selections(Bytes& checkpoint) {
   std::ignore =
       try_load_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
-                       page_instrument_id_, instrument_job_number_, canceled_maker_count_);
+                       page_instrument_id_, instrument_job_number_, canceled_maker_count_, desk_start_time_);
   channels_.set_continuous_timer(!is_empty());
 }
 

@@ -203,10 +203,13 @@ class BookJobs {
   /// A filter selects by the side that an order had at its command, so no side may change
   /// meanwhile.
   void finish_side_cancels(AccountIndex account_index);
-  void run_account_page(std::int64_t due_count, bool is_urgent);
-  void run_instrument_page(std::int64_t due_count);
+  /// Returns the size of a page of the risk desk's cancels, which grows with their age.
+  [[nodiscard]] std::int64_t update_desk_page_size(LogTime time);
+  void run_account_page(std::int64_t due_count, std::int64_t desk_page_size, bool is_urgent);
+  void run_instrument_page(std::int64_t due_count, std::int64_t page_size);
   /// Returns how many more messages a page may send to the account's owner.
-  [[nodiscard]] std::int64_t get_free_count(AccountIndex account_index) const;
+  [[nodiscard]] std::int64_t get_free_count(AccountIndex account_index,
+                                            std::int64_t page_size) const;
   /// Visits one order. Returns false if the instrument has no job.
   bool advance_instrument_jobs(InstrumentId instrument_id);
   void settle_makers(const Order& taker, ExecutionPolicy policy, SelfTradePrevention prevention);
@@ -250,6 +253,7 @@ class BookJobs {
   InstrumentId page_instrument_id_{};  // The first of the next page.
   std::uint16_t instrument_job_number_ = 0;
   std::uint32_t canceled_maker_count_ = 0;  // By requests, since the newest page.
+  LogTime desk_start_time_ = LogTime::max();  // Since when each page has had a desk's cancel.
 };
 
 }  // namespace kestrel

@@ -115,6 +115,46 @@ TEST_F(BookJobsTest, PagesWaitForTheGatewayButNeverStop) {
   EXPECT_THAT(list_restated_ids(), ElementsAre(4, 5));
 }
 
+class PageGrowthTest : public BookJobsTest {
+ protected:
+  PageGrowthTest() {
+    for (std::uint32_t id = 7; id <= 200; ++id) {
+      send_message(make_order(0, id, Side::kSell, 1, 106));
+    }
+    take_responses();
+  }
+
+  /// Returns the number of orders that each page closes, with a page every second.
+  std::vector<std::uint64_t> list_page_sizes() {
+    std::vector<std::uint64_t> sizes;
+    while (sizes.size() < 9) {
+      take_responses();
+      restart_from_checkpoint();
+      engine_->set_page_size(2);
+      const std::uint64_t order_count = count_open_orders();
+      log_time_ += 1s;
+      run_page();
+      sizes.push_back(order_count - count_open_orders());
+    }
+    return sizes;
+  }
+};
+
+TEST_F(PageGrowthTest, PagesOfALongHaltGrowToALimit) {
+  cancel_by_halt();
+  EXPECT_THAT(list_page_sizes(), ElementsAre(2, 2, 2, 2, 4, 8, 16, 32, 32));
+}
+
+TEST_F(PageGrowthTest, PagesOfALongKillGrowToALimit) {
+  kill_account();
+  EXPECT_THAT(list_page_sizes(), ElementsAre(2, 2, 2, 2, 4, 8, 16, 32, 32));
+}
+
+TEST_F(PageGrowthTest, PagesOfAClientsMassCancelKeepTheirSize) {
+  send_message(MassCancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{201}});
+  EXPECT_THAT(list_page_sizes(), testing::Each(2));
+}
+
 TEST_F(BookJobsTest, AKillTakesEffectAtOnceAndIsConfirmedAfterItsLastCancel) {
   kill_account();
   send_message(make_order(0, 7, Side::kSell, 1, 100));
