@@ -71,18 +71,10 @@ InstrumentStatus complete_commands(const Instrument& instrument, const ExchangeS
 
 /// Appends the market's call, and adds to it each instrument of `data` whose engine has yet to
 /// report its listing.
-void carry_over_market_call(const ExchangeState& state,
-                            std::span<const UnconfirmedCommand> commands, TradingData& data,
+void carry_over_market_call(const ExchangeState& state, TradingData& data,
                             std::vector<GenesisEvent>& events) {
-  const auto is_confirmed = [&](Sequence sequence) {
-    return std::ranges::none_of(commands, [&](const UnconfirmedCommand& command) {
-      return command.event.sequence == sequence;
-    });
-  };
   const ReferenceData& reported_data = state.get_reference_data();
-  MarketCall call = state.get_rule_version() >= RuleVersion::kRelease041
-                        ? state.get_market_call()
-                        : state.infer_market_call(is_confirmed);
+  MarketCall call = state.get_market_call();
   call.end_finished_call(reported_data.get_instruments(), data);
   call.append_genesis_events(events);
   for (const Instrument& instrument : reported_data.get_instruments()) {
@@ -177,6 +169,18 @@ void append_last_matches(const ExchangeState& state, std::vector<GenesisEvent>& 
 
 Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedCommand> commands,
                      const GenesisOptions& options) {
+  const RuleVersion rule_version = std::max(
+      options.rule_version, options.is_restore ? RuleVersion::kRelease041 : kOldestRuleVersion);
+  const bool has_041_rules = rule_version >= RuleVersion::kRelease041;
+  if (has_041_rules && state.get_rule_version() < RuleVersion::kRelease041) {
+    ExchangeState activated_state = state;
+    activated_state.activate_041_rules([&](Sequence sequence) {
+      return std::ranges::none_of(commands, [&](const UnconfirmedCommand& command) {
+        return command.event.sequence == sequence;
+      });
+    });
+    return make_genesis(activated_state, commands, options);
+  }
   const ReferenceData& data = state.get_reference_data();
   const RiskSettings risk = derive_risk_settings(state);
   Genesis genesis{
@@ -186,16 +190,14 @@ Genesis make_genesis(const ExchangeState& state, std::span<const UnconfirmedComm
       .firms = {risk.get_firms().begin(), risk.get_firms().end()},
       .engine_count = std::max<std::uint8_t>(options.engine_count, state.get_market().engine_count),
       .reference_events = risk.list_genesis_events(),
-      .rule_version = std::max(options.rule_version,
-                               options.is_restore ? RuleVersion::kRelease041 : kOldestRuleVersion)};
-  const bool has_041_rules = genesis.rule_version >= RuleVersion::kRelease041;
+      .rule_version = rule_version};
   TradingData trading_data =
       derive_trading_data(state, commands, options.is_restore, has_041_rules);
   if (has_041_rules) {
     genesis.is_day_of_earlier_rules = state.get_ledgers().get_order_ids().is_empty();
     genesis.last_trades = list_last_trades(state);
     append_last_matches(state, genesis.reference_events);
-    carry_over_market_call(state, commands, trading_data, genesis.reference_events);
+    carry_over_market_call(state, trading_data, genesis.reference_events);
   }
   trading_data.append_genesis_events(genesis.instruments, genesis.reference_events);
   data.get_operator_table().append_genesis_events(genesis.reference_events);

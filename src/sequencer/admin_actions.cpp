@@ -161,6 +161,22 @@ void AdminActions::restore_last_price(InstrumentId instrument_id) {
   commands_.repeat_event(event, select_engines(event));
 }
 
+void AdminActions::adopt_earlier_price(const Instrument& instrument, Price price) {
+  const LastPrices& prices = state_.get_last_prices();
+  const Price last_price = prices.get_price(instrument.id);
+  if (last_price != Price{} && prices.get_matches().get_match(instrument.id) == MatchNumber{}) {
+    // Earlier rules kept no day with a price, so it has counted as today's.
+    CompletedRequest outcome;
+    commit_event(outcome,
+                 make_event(kLastPriceSet, kNoAccount,
+                            LastPriceChange{{instrument.symbol, instrument.id, instrument.engine_id},
+                                            price != Price{} ? price : last_price}));
+  } else if (price != Price{} && state_.get_earlier_prices().get_price(instrument.id) == Price{}) {
+    // It is the price that remains if all of today's trades are broken.
+    state_.get_earlier_prices().set_price(instrument.id, price);
+  }
+}
+
 // Nothing lies between the two events, so a journal's tail has both or is cut before them.
 std::array<StreamEvent, 2> AdminActions::commit_break(CompletedRequest& request,
                                                       const BreakReport& report) {

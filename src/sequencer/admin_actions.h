@@ -44,6 +44,9 @@ class AdminActions {
   std::array<StreamEvent, 2> commit_break(CompletedRequest& request, const BreakReport& report);
   /// Records which trade sets the last price if the match of `order` would.
   void link_broken_trade(const BreakOrder& order, const BreakContext& context);
+  /// The instrument had no unbroken trade of the current day at the activation of
+  /// RuleVersion::kRelease041. `price` is that of its newest one, or 0 if it is unknown.
+  void adopt_earlier_price(const Instrument& instrument, Price price);
   /// Prepares one account, instrument or balance for the open of `market`. Returns false, and does
   /// nothing, if `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index, const MarketState& market);

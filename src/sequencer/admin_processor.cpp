@@ -464,7 +464,7 @@ void AdminProcessor::adopt_old_price(std::size_t index) {
   auto change = active_->batch[index].event.get_body<LastPriceChange>();
   const Instrument* const instrument =
       state_.get_reference_data().find_instrument(change.scope.instrument_id);
-  if (instrument != nullptr && !state_.get_unpriced_trades().is_empty() &&
+  if (instrument != nullptr && !state_.get_unpriced_trades().is_empty() && change.price != Price{} &&
       state_.get_last_price(instrument->id) == Price{} && !is_broken(change.match_number)) {
     change.scope = {instrument->symbol, instrument->id, instrument->engine_id};
     change.match_number = change.is_of_today ? change.match_number : MatchNumber{};
@@ -472,10 +472,8 @@ void AdminProcessor::adopt_old_price(std::size_t index) {
                           make_event(EventType::kLastPriceSet, kNoAccount, change));
   } else if (instrument == nullptr) {
     state_.get_unpriced_trades() = {};
-  } else if (!state_.get_unpriced_trades().is_empty() && !change.is_of_today &&
-             state_.get_earlier_prices().get_price(instrument->id) == Price{}) {
-    // It is the price that remains if all of today's trades are broken.
-    state_.get_earlier_prices().set_price(instrument->id, change.price);
+  } else if (!state_.get_unpriced_trades().is_empty() && !change.is_of_today) {
+    actions_.adopt_earlier_price(*instrument, change.price);
   }
   if (index + 1 == active_->batch.size()) {
     active_->outcome.engine_mask = 0;  // A later command follows these at each engine.

@@ -111,6 +111,15 @@ void ExchangeState::add_listing_phase(StreamEvent& event) {
   }
 }
 
+void ExchangeState::activate_041_rules(const std::function<bool(Sequence)>& is_confirmed) {
+  // Earlier rules kept one price, of any day. It is what remains if all later trades are broken.
+  earlier_prices_.merge_prices(last_prices_);
+  last_prices_.get_matches().set_activation_sequence(last_sequence_);
+  unpriced_trades_ = {last_sequence_};
+  market_call_ = infer_market_call(is_confirmed);
+  rule_version_ = RuleVersion::kRelease041;
+}
+
 MarketCall ExchangeState::infer_market_call(
     const std::function<bool(Sequence)>& is_confirmed) const {
   std::map<Sequence, StreamEvent> events;

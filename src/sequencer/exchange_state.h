@@ -77,10 +77,9 @@ class ExchangeState {
   [[nodiscard]] const MarketCall& get_market_call() const { return market_call_; }
   /// `event` is a kInstrumentChanged. If it adds an instrument, it gets the market's phase.
   void add_listing_phase(StreamEvent& event);
-  /// Reconstructs the market's call from the state of earlier rules. The instruments' statuses lack
-  /// the commands for which `is_confirmed` is false.
-  [[nodiscard]] MarketCall infer_market_call(
-      const std::function<bool(Sequence)>& is_confirmed) const;
+  /// Derives the state that RuleVersion::kRelease041 adds. The instruments' statuses lack the
+  /// commands for which `is_confirmed` is false.
+  void activate_041_rules(const std::function<bool(Sequence)>& is_confirmed);
   /// Returns the price of the newest trade of any day, or 0.
   [[nodiscard]] Price get_last_price(InstrumentId instrument_id) const {
     const Price price = last_prices_.get_price(instrument_id);
@@ -126,6 +125,8 @@ class ExchangeState {
 
  private:
   void apply_reference_event(const StreamEvent& event);
+  [[nodiscard]] MarketCall infer_market_call(
+      const std::function<bool(Sequence)>& is_confirmed) const;
   void update_market_call(const StreamEvent& event);
   void clear_reference_events();
   void add_login(const Login& login);

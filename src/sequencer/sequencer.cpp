@@ -73,11 +73,7 @@ void Sequencer::set_rule_version(RuleVersion version) {
     }
   }
   if (version >= RuleVersion::kRelease041 && rule_version_ < RuleVersion::kRelease041) {
-    // Earlier rules kept one price, of any day. It is what remains if all later trades are broken.
-    state_.get_earlier_prices().merge_prices(state_.get_last_prices());
-    state_.get_last_prices().get_matches().set_activation_sequence(state_.get_last_sequence());
-    state_.get_unpriced_trades() = {state_.get_last_sequence()};
-    state_.get_market_call() = state_.infer_market_call(
+    state_.activate_041_rules(
         [this](Sequence sequence) { return admin_.get_engine_commands().is_confirmed(sequence); });
   }
   rule_version_ = version;

@@ -4,6 +4,8 @@ import uuid
 
 import pytest
 
+from support.recovery import restore_backup
+from support.session import SYMBOLS, open_session
 from test_prices_after_breaks import Market
 from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
@@ -119,3 +121,45 @@ def test_break_returns_to_a_price_that_a_new_generation_of_earlier_rules_lost(ma
     activate_rules(market)
     market.break_trade(*market.execute_matches(102))
     assert market.fetch_closing_price() == 101
+
+
+def restore_market(market, backup):
+    """A restore starts under rule version 4."""
+    market.cluster.run_command("backup", backup)
+    restore_backup(market.cluster, backup)
+
+
+def test_break_after_a_restore_of_earlier_rules_returns_to_an_earlier_day(market, tmp_path):
+    market.execute_matches(108)
+    market.desk.end_day()
+    market.desk.start_day()
+    match_numbers = market.execute_matches(91)
+    restore_market(market, tmp_path / "backup")
+    market.break_trade(*match_numbers)
+    assert market.fetch_closing_price() == 108
+
+
+def test_restore_has_the_prices_that_a_new_generation_of_earlier_rules_lost(market, tmp_path):
+    market.execute_matches(105)
+    market.restart_in_new_generation()
+    restore_market(market, tmp_path / "backup")
+    assert market.fetch_closing_price() == 105
+
+
+@pytest.mark.parametrize("procedure", ["new_generation", "search_and_new_generation", "restore"])
+def test_call_is_a_reopening_only_after_a_trade_of_the_day(market, tmp_path, procedure):
+    market.execute_matches(108)
+    market.desk.end_day()
+    market.desk.start_day()
+    open_session(market.cluster).generate_trade_reports(2, SYMBOLS[1])
+    if procedure == "restore":
+        restore_market(market, tmp_path / "backup")
+    else:
+        activate_rules(market)
+        if procedure == "search_and_new_generation":
+            market.desk.apply_action("market set-rules --market-collar-bps 7")
+        market.restart_in_new_generation()
+    market.desk.apply_action("market call")
+    rows = market.desk.fetch_json("market status")["instruments"]
+    assert [row["auction"] for row in rows[:2]] == ["opening", "reopening"]
+    assert market.fetch_closing_price() == 108

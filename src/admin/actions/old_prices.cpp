@@ -25,14 +25,14 @@ class PriceSearch {
     unread_sequence_ = std::min(unread_sequence_, last_sequence);
     if (!has_missing_prices_) {
       KESTREL_RETURN_IF_ERROR(read_trades(call, instrument_count, kProbeEventCount));
-      const auto has_adopted = submit_prices(call, /*is_final=*/false);
+      const auto has_adopted = submit_prices(call, instrument_count, /*is_final=*/false);
       KESTREL_RETURN_IF_ERROR(has_adopted);
       has_missing_prices_ = *has_adopted;
     }
     if (has_missing_prices_) {
       KESTREL_RETURN_IF_ERROR(read_trades(call, instrument_count, UINT64_MAX));
     }
-    return submit_prices(call, /*is_final=*/true).map([](bool) {});
+    return submit_prices(call, instrument_count, /*is_final=*/true).map([](bool) {});
   }
 
  private:
@@ -77,7 +77,7 @@ class PriceSearch {
   }
 
   /// Returns whether the sequencer has lacked any of the prices.
-  ApiResult<bool> submit_prices(Call& call, bool is_final) const {
+  ApiResult<bool> submit_prices(Call& call, std::size_t instrument_count, bool is_final) const {
     ClusterAccess& cluster = call.get_cluster();
     const auto day = call.begin_read().and_then(
         [&](Sequence sequence) { return cluster.fetch_trading_day(call.get_reader(), sequence); });
@@ -94,6 +94,13 @@ class PriceSearch {
                   /*is_of_today=*/event.sequence > day->start_sequence.value_or(kMaxSequence)});
     }
     if (is_final) {
+      // If the search has read the day's trades, no other instrument has one.
+      const bool has_read_day = day->start_sequence && unread_sequence_ <= *day->start_sequence;
+      for (std::size_t index = 0; has_read_day && index < instrument_count; ++index) {
+        if (const auto id = static_cast<InstrumentId>(index); !reports_.contains(id)) {
+          add_change({.scope = {.instrument_id = id}});
+        }
+      }
       add_change({});
     }
     if (batch.empty()) {
