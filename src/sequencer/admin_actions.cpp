@@ -132,8 +132,9 @@ void AdminActions::link_broken_trade(const BreakOrder& order, const BreakContext
   LastMatches::Match match;
   if (context.previous_number != MatchNumber{}) {
     match = {context.previous_number, context.previous_price};
-  } else if (get_generation(Sequence{to_underlying(order.match_number)}) ==
-             state_.get_generation()) {
+  } else if (!context.has_earlier_price &&
+             get_generation(Sequence{to_underlying(order.match_number)}) ==
+                 state_.get_generation()) {
     match = matches.get_inherited_match(order.instrument_id);
   }
   matches.add_break(order.match_number, match);

@@ -70,6 +70,7 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
         last_prices_.get_matches().set_match(change.scope.instrument_id, change.match_number);
         if (!change.is_of_today) {
           earlier_prices_.set_price(change.scope.instrument_id, change.price);
+          last_prices_.get_matches().remove_inherited_match(change.scope.instrument_id);
         }
       }
       continue;

@@ -50,6 +50,9 @@ class LastMatches {
     set_match(instrument_id, match.number);
     inherited_matches_[instrument_id] = match;
   }
+  void remove_inherited_match(InstrumentId instrument_id) {
+    inherited_matches_.erase(instrument_id);
+  }
   [[nodiscard]] Match get_inherited_match(InstrumentId instrument_id) const {
     const auto entry = inherited_matches_.find(instrument_id);
     return entry == inherited_matches_.end() ? Match{} : entry->second;

@@ -163,3 +163,18 @@ def test_call_is_a_reopening_only_after_a_trade_of_the_day(market, tmp_path, pro
     rows = market.desk.fetch_json("market status")["instruments"]
     assert [row["auction"] for row in rows[:2]] == ["opening", "reopening"]
     assert market.fetch_closing_price() == 108
+
+
+@pytest.mark.parametrize("prices, expected_price", [([105], 100), ([103, 105], 103)])
+@pytest.mark.parametrize("is_old_trade_first", [False, True])
+def test_breaks_in_a_new_generation_do_not_return_to_a_broken_trade_of_earlier_rules(
+        market, prices, expected_price, is_old_trade_first):
+    old_number = market.execute_matches(*prices)[-1]
+    activate_rules(market)
+    market.restart_in_new_generation()
+    if is_old_trade_first:
+        market.break_trade(old_number)
+    market.break_trade(*market.execute_matches(109))
+    if not is_old_trade_first:
+        market.break_trade(old_number)
+    assert market.fetch_closing_price() == expected_price

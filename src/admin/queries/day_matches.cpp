@@ -67,10 +67,11 @@ ApiResult<BreakContext> DayMatches::fetch_context(const FoundMatch& match) {
     KESTREL_RETURN_IF_ERROR(later);
     context.is_last_match = !*later;
   }
-  // Since rule version 4, a genesis has each instrument's last match of the day.
+  // A genesis has each instrument's last match of the day, unless earlier rules began that day.
   const Sequence base = get_base_sequence(genesis_);
   const bool has_inherited_match =
-      match.sequence > base && genesis_.rule_version >= RuleVersion::kRelease041;
+      match.sequence > base && genesis_.rule_version >= RuleVersion::kRelease041 &&
+      lookup->activation_sequence == Sequence{};
   min_match_sequence_ = match.sequence;
   const auto previous = find_unbroken_match(
       instrument_id,
