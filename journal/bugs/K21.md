@@ -35,6 +35,16 @@ spent up to 860 ms in the growth of a vector on the order path, probably the fee
 | One step | 1,043, 664, 402 | About 0.8 |
 | Pages | 41, 36, 50 | 3.5, 3.3, 3.5 |
 
+A page waits for a commit and for its gateway, so 10 million orders at one engine outlasted the command's 30 s. The pages of the risk desk's cancels and of the close therefore
+double each second from the fourth on, up to 16 times. `instrument halt --cancel-orders` of 10 million orders of four accounts, with the whole cluster on 3 CPUs of a busy host, in three runs each:
+
+| Pages | All canceled after, s | Exit code | A bystander's longest round trip, ms | Its mean, ms |
+|---|---|---|---|---|
+| Of one size | 84, 75, 74 | 2 | 156, 110, 173 | 3 to 5 |
+| Growing | 20, 19, 23 | 0 | 220, 333, 249 | 13 to 17 |
+
+A halt that ends within 4 s is unchanged. An account's cancel still takes at least one page, so a close of many accounts that each have just over 1,024 orders at an engine is no faster.
+
 Test: tests/unit/engine/book_jobs_test.cpp and pending_work_test.cpp, and half of the simulator's seeds. The `KnownBug` test in auction_test.cpp shows a day's end during an auction, which is open.
 
 Cost: Two branches for each request. With the second, `match_requests/standard` took 154, 140 and 128 ns a request, against 148, 137 and 146. While a job exists, each order of that engine first visits the makers that it can meet.

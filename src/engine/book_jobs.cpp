@@ -342,7 +342,8 @@ std::int64_t BookJobs::get_free_count(AccountIndex account_index, std::int64_t p
   return page_size * 3 / 2 - unconfirmed_count;
 }
 
-void BookJobs::run_account_page(std::int64_t due_count, std::int64_t desk_page_size, bool is_urgent) {
+void BookJobs::run_account_page(std::int64_t due_count, std::int64_t desk_page_size,
+                                bool is_urgent) {
   const auto entry = queues_.upper_bound(page_account_index_);
   page_account_index_ = (entry == queues_.end() ? queues_.begin() : entry)->first;
   const bool has_desk_cancel =
@@ -360,26 +361,27 @@ void BookJobs::run_account_page(std::int64_t due_count, std::int64_t desk_page_s
 
 // The page ends at the first order whose gateway is behind. The instruments take turns.
 void BookJobs::run_instrument_page(std::int64_t due_count, std::int64_t page_size) {
-  steps_.add_step(
-      [this, due_count, page_size, instrument_id = page_instrument_id_, count = std::int64_t{0}]() mutable {
-        if (instrument_jobs_.is_empty()) {
-          return true;
-        }
-        instrument_id = instrument_jobs_.find_instrument(instrument_id);
-        const OrderIndex index = instrument_jobs_.find_next_order(instrument_id);
-        if (index == kNoOrder) {
-          clear_if_finished();
-          return false;
-        }
-        if (count >= page_size || (count >= std::max<std::int64_t>(due_count, 1) &&
-                                    get_free_count(orders_.read_order(index).account_index, page_size) <= 0)) {
-          page_instrument_id_ = static_cast<InstrumentId>(to_underlying(instrument_id) + 1);
-          return true;
-        }
-        ++count;
-        settle_order(index);
-        return false;
-      });
+  steps_.add_step([this, due_count, page_size, instrument_id = page_instrument_id_,
+                   count = std::int64_t{0}]() mutable {
+    if (instrument_jobs_.is_empty()) {
+      return true;
+    }
+    instrument_id = instrument_jobs_.find_instrument(instrument_id);
+    const OrderIndex index = instrument_jobs_.find_next_order(instrument_id);
+    if (index == kNoOrder) {
+      clear_if_finished();
+      return false;
+    }
+    if (count >= page_size ||
+        (count >= std::max<std::int64_t>(due_count, 1) &&
+         get_free_count(orders_.read_order(index).account_index, page_size) <= 0)) {
+      page_instrument_id_ = static_cast<InstrumentId>(to_underlying(instrument_id) + 1);
+      return true;
+    }
+    ++count;
+    settle_order(index);
+    return false;
+  });
 }
 
 bool BookJobs::advance_instrument_jobs(InstrumentId instrument_id) {
@@ -433,14 +435,15 @@ void BookJobs::clear() {
 void BookJobs::save_selections(CheckpointWriter& checkpoint) const {
   if (!is_empty() && pages_selections()) {
     save_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
-                 page_instrument_id_, instrument_job_number_, canceled_maker_count_, desk_start_time_);
+                 page_instrument_id_, instrument_job_number_, canceled_maker_count_,
+                 desk_start_time_);
   }
 }
 
 void BookJobs::load_selections(Bytes& checkpoint) {
-  std::ignore =
-      try_load_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
-                       page_instrument_id_, instrument_job_number_, canceled_maker_count_, desk_start_time_);
+  std::ignore = try_load_section(checkpoint, SectionTag::kInstrumentJobs, instrument_jobs_, scans_,
+                                 page_instrument_id_, instrument_job_number_, canceled_maker_count_,
+                                 desk_start_time_);
   channels_.set_continuous_timer(!is_empty());
 }
 

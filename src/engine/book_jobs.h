@@ -252,7 +252,7 @@ class BookJobs {
   std::map<AccountIndex, Scan> scans_;
   InstrumentId page_instrument_id_{};  // The first of the next page.
   std::uint16_t instrument_job_number_ = 0;
-  std::uint32_t canceled_maker_count_ = 0;  // By requests, since the newest page.
+  std::uint32_t canceled_maker_count_ = 0;    // By requests, since the newest page.
   LogTime desk_start_time_ = LogTime::max();  // Since when each page has had a desk's cancel.
 };
 

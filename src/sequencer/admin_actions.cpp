@@ -168,10 +168,10 @@ void AdminActions::adopt_earlier_price(const Instrument& instrument, Price price
   if (last_price != Price{} && prices.get_matches().get_match(instrument.id) == MatchNumber{}) {
     // Earlier rules kept no day with a price, so it has counted as today's.
     CompletedRequest outcome;
-    commit_event(outcome,
-                 make_event(kLastPriceSet, kNoAccount,
-                            LastPriceChange{{instrument.symbol, instrument.id, instrument.engine_id},
-                                            price != Price{} ? price : last_price}));
+    commit_event(outcome, make_event(kLastPriceSet, kNoAccount,
+                                     LastPriceChange{
+                                         {instrument.symbol, instrument.id, instrument.engine_id},
+                                         price != Price{} ? price : last_price}));
   } else if (price != Price{} && state_.get_earlier_prices().get_price(instrument.id) == Price{}) {
     // It is the price that remains if all of today's trades are broken.
     state_.get_earlier_prices().set_price(instrument.id, price);

@@ -464,8 +464,9 @@ void AdminProcessor::adopt_old_price(std::size_t index) {
   auto change = active_->batch[index].event.get_body<LastPriceChange>();
   const Instrument* const instrument =
       state_.get_reference_data().find_instrument(change.scope.instrument_id);
-  if (instrument != nullptr && !state_.get_unpriced_trades().is_empty() && change.price != Price{} &&
-      state_.get_last_price(instrument->id) == Price{} && !is_broken(change.match_number)) {
+  if (instrument != nullptr && !state_.get_unpriced_trades().is_empty() &&
+      change.price != Price{} && state_.get_last_price(instrument->id) == Price{} &&
+      !is_broken(change.match_number)) {
     change.scope = {instrument->symbol, instrument->id, instrument->engine_id};
     change.match_number = change.is_of_today ? change.match_number : MatchNumber{};
     actions_.commit_event(active_->outcome,

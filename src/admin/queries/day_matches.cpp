@@ -69,9 +69,9 @@ ApiResult<BreakContext> DayMatches::fetch_context(const FoundMatch& match) {
   }
   // A genesis has each instrument's last match of the day, unless earlier rules began that day.
   const Sequence base = get_base_sequence(genesis_);
-  const bool has_inherited_match =
-      match.sequence > base && genesis_.rule_version >= RuleVersion::kRelease041 &&
-      lookup->activation_sequence == Sequence{};
+  const bool has_inherited_match = match.sequence > base &&
+                                   genesis_.rule_version >= RuleVersion::kRelease041 &&
+                                   lookup->activation_sequence == Sequence{};
   min_match_sequence_ = match.sequence;
   const auto previous = find_unbroken_match(
       instrument_id,
