@@ -229,3 +229,19 @@ def test_fix_client_trades_while_another_engine_group_is_dead(fix_adapter: Adapt
     initiator.send_order("OUTSIDE", Symbol=SYMBOLS[1])
     assert "engine_not_allowed" in initiator.expect_message(ExecType=8, OrdRejReason=99)["Text"]
     initiator.enter_order("INSIDE")
+
+
+def test_session_that_ran_through_the_narrowing_does_not_need_the_removed_engine(start_exchange):
+    cluster = start_exchange(options=["--gateways", 2])
+    desk = RiskDesk(cluster)
+    session, unrestricted_session = open_session(cluster), open_session(cluster, 2)
+    desk.apply_action("account set-engines 1 0")
+    roll_day(desk)
+    for _ in range(2):
+        session.expect_report(SystemEvent)
+    session.enter_order(1)
+    engine_names = [node.name for node in cluster.get_nodes("engine-1")]
+    cluster.gateways[0].set_fault_rules({"sources": engine_names, "drop": 1})
+    while unrestricted_session.receive_packet() is not None:
+        pass
+    session.enter_order(1)

@@ -390,6 +390,10 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
       risk_.apply_to_sides(response);
     }
   }
+  if (has_held_requests_ && (has_position_check_ || is_renewal_due_ || !ownership_.is_active()))
+      [[unlikely]] {
+    retain_released_shares(response);
+  }
   ids_.mark_used(has_position_check_ ? apply_counted_response(response, follows_fence)
                                      : orders_.on_response(response));
   if (is_renewal_due_ && !orders_.has_pending_barriers()) [[unlikely]] {
@@ -405,15 +409,47 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   }
 }
 
+// The previous day's orders are marked only at the end of their restatement.
+const Order* Account::find_order_of_today(const EngineResponse& response) {
+  const FenceReply* const paged_reply = ownership_.find_paged_reply(response.engine_id);
+  return paged_reply == nullptr || paged_reply->day_number == orders_.get_day_number()
+             ? orders_.find_order(response.message.order_id)
+             : nullptr;
+}
+
+// The overtaken requests may be decided only under a later epoch, and under a first position limit.
+[[gnu::noinline]] void Account::retain_released_shares(const EngineResponse& response) {
+  const OrderResponse& message = response.message;
+  if (message.outcome != Outcome::kCanceled && message.outcome != Outcome::kModified) {
+    return;
+  }
+  const auto position = orders_.find_later_position(response);
+  const Order* const order = position ? find_order_of_today(response) : nullptr;
+  if (order == nullptr) {
+    return;
+  }
+  PositionCheck& check = get_or_create_position_check();
+  check.release_retained_shares(orders_.get_oldest_position());
+  check.retain_shares(*order,
+                      message.outcome == Outcome::kCanceled
+                          ? message.quantity
+                          : order->open_quantity - message.quantity,
+                      *position);
+}
+
+PositionCheck& Account::get_or_create_position_check() {
+  if (!position_check_) {
+    position_check_ = std::make_unique<PositionCheck>(get_context().engines.size());
+  }
+  return *position_check_;
+}
+
 // The activation counts the orders that are open then.
 [[gnu::noinline]] OrderId Account::apply_counted_response(const EngineResponse& response,
                                                           bool follows_fence) {
   const OrderResponse& message = response.message;
-  // The previous day's orders are marked only at the end of their restatement.
-  const FenceReply* const paged_reply = ownership_.find_paged_reply(response.engine_id);
   if (follows_fence && message.outcome == Outcome::kExecuted &&
-      (paged_reply == nullptr || paged_reply->day_number == orders_.get_day_number()) &&
-      orders_.find_order(message.order_id) != nullptr) {
+      find_order_of_today(response) != nullptr) {
     position_check_->add_execution(message);
   }
   if (!ownership_.is_active()) {
@@ -421,16 +457,6 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   }
   const Order* const order = orders_.find_order(message.order_id);
   position_check_->remove_open_order(order);
-  if (const auto position = orders_.find_later_position(response);
-      position && order != nullptr &&
-      (message.outcome == Outcome::kCanceled || message.outcome == Outcome::kModified)) {
-    position_check_->release_retained_shares(orders_.get_oldest_position());
-    position_check_->retain_shares(*order,
-                                   message.outcome == Outcome::kCanceled
-                                       ? message.quantity
-                                       : order->open_quantity - message.quantity,
-                                   *position);
-  }
   if (message.outcome == Outcome::kReplaced && order != nullptr) {
     position_check_->remove_open_order(orders_.find_order(message.get_original_order_id()));
   }
@@ -512,6 +538,10 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTi
       position_check_->add_fence_reply(engine_id, reply);
     }
     ownership_.mark_fenced(engine_id, reply);
+    if (!orders_.get_allowed_engines()[to_underlying(engine_id)] &&
+        reply.day_number >= get_context().day.get_number()) {
+      ownership_.remove_scope_engine(engine_id);
+    }
     activate_if_complete();
   }
 }
@@ -707,7 +737,7 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect, const GrantSco
   orders_.send_withheld_rejects(RejectReason::kAccountKilled);
   risk_.reset_exposure();
   set_positions(nullptr);
-  position_check_ = std::make_unique<PositionCheck>(get_context().engines.size());
+  get_or_create_position_check().start_epoch();
   has_position_check_ = true;
   ownership_.start_epoch({.cancel_on_disconnect = cancel_on_disconnect,
                           .is_sessionless = get_client().sink == nullptr,

@@ -40,6 +40,11 @@ class OwnershipState {
     takeover_->scope_engines = scope.get_fenced_engines();
     return !std::exchange(takeover_->has_had_scope, true);
   }
+  /// An engine that has left the account's set has answered for today, so it has no further order
+  /// or break of the account.
+  void remove_scope_engine(EngineId engine_id) {
+    takeover_->scope_engines.reset(to_underlying(engine_id));
+  }
   /// From a reset of the engine's channel until its next fence reply, the session may lack a break.
   void set_break_count_unverified(EngineId engine_id, bool is_unverified) {
     takeover_->unverified_engines[to_underlying(engine_id)] = is_unverified;
@@ -115,7 +120,7 @@ class OwnershipState {
     return is_killed() && arrival_time <= takeover_->kill_confirmation_time;
   }
 
-  /// Returns the engines that the newest scope does not omit; none before the first scope.
+  /// Returns the engines that the session needs by the newest scope; none before the first scope.
   [[nodiscard]] EngineSet get_scope_engines() const { return takeover_->scope_engines; }
   /// Returns the engines that have not replied to the fence of the current epoch.
   [[nodiscard]] EngineSet get_unfenced_engines() const { return takeover_->unfenced_engines; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
@@ -19,6 +20,11 @@ class PositionCheck {
  public:
   explicit PositionCheck(std::size_t engine_count) : fence_replies_(engine_count) {}
 
+  /// Keeps only the retained shares, because the held requests outlast an epoch.
+  void start_epoch() {
+    std::ranges::fill(fence_replies_, FenceReply{});
+    counts_.clear();
+  }
   void add_fence_reply(EngineId engine_id, const FenceReply& reply) {
     fence_replies_[to_underlying(engine_id)] = reply;
   }
@@ -39,7 +45,7 @@ class PositionCheck {
   /// Counts `quantity` shares of `order`, which the reduction at `position` has removed, for the
   /// held requests that it has overtaken.
   void retain_shares(const Order& order, Quantity quantity, RequestPosition position) {
-    counts_[order.instrument_id][is_buy(order.side)] += quantity;
+    retained_counts_[order.instrument_id][is_buy(order.side)] += quantity;
     retained_shares_.push({position, order.instrument_id, is_buy(order.side), quantity});
   }
   /// `oldest_position` is that of the oldest undecided request.
@@ -47,26 +53,32 @@ class PositionCheck {
     for (; !retained_shares_.empty() && !is_later(retained_shares_.top().position, oldest_position);
          retained_shares_.pop()) {
       const RetainedShares& shares = retained_shares_.top();
-      counts_[shares.instrument_id][shares.is_buy] -= shares.quantity;
+      retained_counts_[shares.instrument_id][shares.is_buy] -= shares.quantity;
     }
   }
   /// The orders and executions of the previous day no longer count.
   void start_day() {
     counts_.clear();
     retained_shares_ = {};
+    retained_counts_.clear();
   }
 
   /// Returns whether `added_quantity` more shares on the side `is_buy` stay within `max_quantity`.
   [[nodiscard]] bool fits_limit(InstrumentId instrument_id, bool is_buy, Position fenced_position,
                                 std::int64_t added_quantity, std::uint32_t max_quantity) const {
-    const auto entry = counts_.find(instrument_id);
-    const std::int64_t count = entry == counts_.end() ? 0 : entry->second[is_buy];
+    const auto find_count = [&](const CountTable& counts) {
+      const auto entry = counts.find(instrument_id);
+      return entry == counts.end() ? 0 : entry->second[is_buy];
+    };
+    const std::int64_t count =
+        find_count(counts_) + (retained_shares_.empty() ? 0 : find_count(retained_counts_));
     return count + (is_buy ? 1 : -1) * fenced_position.get_net_quantity() + added_quantity <=
            max_quantity;
   }
 
  private:
   using Counts = std::array<std::int64_t, 2>;  // For sells, and for buys.
+  using CountTable = boost::unordered_flat_map<InstrumentId, Counts>;
 
   struct RetainedShares {
     RequestPosition position = 0;
@@ -94,8 +106,9 @@ class PositionCheck {
   }
 
   std::vector<FenceReply> fence_replies_;  // Of this epoch, by engine.
-  boost::unordered_flat_map<InstrumentId, Counts> counts_;
-  std::priority_queue<RetainedShares> retained_shares_;  // `counts_` includes them.
+  CountTable counts_;
+  std::priority_queue<RetainedShares> retained_shares_;
+  CountTable retained_counts_;  // Their sums.
 };
 
 }  // namespace kestrel::gateway

@@ -135,6 +135,25 @@ TEST_F(PositionLimitOrderTest, LaterMassCancelDoesNotAdmitAnEarlierOrder) {
   EXPECT_THAT(release_engine(client), Contains("rejected 5 position_limit"));
 }
 
+/// The parameter is whether the limit precedes a login, instead of arriving during the session.
+class UncountedPositionOrderTest : public RequestOrderTest,
+                                   public testing::WithParamInterface<bool> {};
+
+TEST_P(UncountedPositionOrderTest, LaterCancelDoesNotAdmitAnEarlierOrder) {
+  TestClient first_client = start_session();
+  first_client.execute_requests(make_buy(1, 5));
+  delay_engine(1);
+  execute_admin_request(make_event(EventType::kPositionLimitSet, kNoAccount,
+                                   PositionLimit{.account_id = kAccountId, .max_long = 5}));
+  TestClient client = GetParam() ? start_login() : std::move(first_client);
+  EXPECT_THAT(client.execute_requests(make_buy(2, 5), make_cancel(1)), Contains("canceled 1 5 U"));
+  EXPECT_THAT(release_engine(client), Contains("rejected 2 position_limit"));
+  EXPECT_THAT(client.execute_requests(make_buy(3, 5), make_buy(4, 1)),
+              ElementsAre("accepted 3 5", "rejected 4 position_limit"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Logins, UncountedPositionOrderTest, testing::Bool());
+
 TEST_F(RequestOrderTest, CancelWaitsForAHeldReplaceOfItsOrder) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
