@@ -345,3 +345,16 @@ def test_configured_destination_gets_the_packets_of_all_replicas(start_exchange)
 def test_disabled_feed_is_refused_clearly(start_exchange):
     desk = RiskDesk(start_exchange("feed.enabled=false"))
     assert "feed.enabled" in desk.expect_refusal("invalid_argument", "market feeds")
+
+
+def test_moved_instrument_has_the_book_of_the_engine_that_has_started_the_day(cluster, desk):
+    desk.apply_action("account set-engines 1 1")
+    desk.end_day()
+    desk.apply_action(f"instrument move {SYMBOLS[0]}=1")
+    with MarketDataClient(fetch_feeds(desk)) as client:
+        cluster.set_fault_rules("engine-0", {"sources": ["sequencer"], "drop": 1})
+        with desk.start_command(desk.format_day_command("start")) as command:
+            poll_until(client, lambda: SYMBOLS[0] in client.get_books()[1].instruments)
+            command.kill()
+        assert SYMBOLS[0] in client.get_books()[0].instruments
+        assert client.get_instrument(SYMBOLS[0]) is client.get_books()[1].instruments[SYMBOLS[0]]

@@ -239,16 +239,19 @@ Result<> MarketDataClient::wait_until_current(Duration timeout) {
   }
 }
 
+// A moved instrument's previous engine lists it until that engine starts the next day.
 const BookInstrument* MarketDataClient::find_instrument(std::string_view symbol) const {
+  const FeedReceiver* latest = nullptr;
   for (const auto& feed : feeds_) {
     const FeedReceiver& receiver = feed->get_receiver();
-    // The outdated book of a moved instrument's previous engine also lists it.
-    const BookInstrument* const instrument = receiver.get_book().find_instrument(symbol);
-    if (instrument != nullptr && receiver.is_current(std::chrono::steady_clock::now())) {
-      return instrument;
+    if (receiver.get_book().find_instrument(symbol) != nullptr &&
+        (latest == nullptr || receiver.get_session() > latest->get_session())) {
+      latest = &receiver;
     }
   }
-  return nullptr;
+  return latest != nullptr && latest->is_current(std::chrono::steady_clock::now())
+             ? latest->get_book().find_instrument(symbol)
+             : nullptr;
 }
 
 const FeedReceiver& MarketDataClient::get_receiver(std::size_t feed_index) const {

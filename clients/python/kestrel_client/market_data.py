@@ -168,11 +168,14 @@ class MarketDataClient:
 
     def get_instrument(self, symbol: str) -> BookInstrument:
         """Raise NotReadyError unless its feed is current, and KeyError if no feed lists it."""
-        for feed in self._feeds:
-            instrument = feed.receiver.book.instruments.get(symbol)
-            if instrument and feed.receiver.is_current(time.monotonic()):
-                return instrument
-        if not self.is_current():
+        receivers = [feed.receiver for feed in self._feeds
+                     if symbol in feed.receiver.book.instruments]
+        # A moved instrument's previous engine lists it until that engine starts the next day.
+        if receivers:
+            receiver = max(receivers, key=lambda receiver: receiver.session)
+            if receiver.is_current(time.monotonic()):
+                return receiver.book.instruments[symbol]
+        if receivers or not self.is_current():
             raise NotReadyError(f"the feed of {symbol!r} is not current")
         raise KeyError(symbol)
 
