@@ -126,18 +126,24 @@ ParseResult<Symbol> parse_symbol(const Message& request) {
   return *symbol;
 }
 
-ParseResult<> parse_codes(const Message& request, ouch::EnterOrder& order) {
+ParseResult<Side> parse_side(const Message& request) {
   const std::string side = get_field(request, Tag::kSide);
   const auto* side_code = std::ranges::find(kSideCodes, side, &SideCode::first);
   if (side_code == std::end(kSideCodes)) {
     return make_rejection(kUnsupportedCharacteristic, "Side (54) '{}' is not 1, 2, 5 or 6", side);
   }
+  return side_code->second;
+}
+
+ParseResult<> parse_codes(const Message& request, ouch::EnterOrder& order) {
+  const auto side = parse_side(request);
+  KESTREL_RETURN_IF_ERROR(side);
   const std::string capacity = get_field(request, Tag::kOrderCapacity, "A");
   if (capacity != "A" && capacity != "P" && capacity != "R") {
     return make_rejection(kUnsupportedCharacteristic, "OrderCapacity (528) '{}' is not A, P or R",
                           capacity);
   }
-  order.side = side_code->second;
+  order.side = *side;
   order.capacity = capacity.front();
   return {};
 }
@@ -265,6 +271,9 @@ tl::expected<void, MassCancelRejection> check_mass_cancel(const Message& request
   } else if (type != "7") {
     return make_failure(MassCancelRejectCode::kNotSupported,
                         fmt::format("MassCancelRequestType (530) '{}' is not 1 or 7", type));
+  }
+  if (const auto side = parse_side(request); !side && request.contains(Tag::kSide)) {
+    return make_failure(MassCancelRejectCode::kOther, side.error().text);
   }
   if (const auto result = check_fields(request, expected_values); !result) {
     return make_failure(MassCancelRejectCode::kOther, result.error().text);

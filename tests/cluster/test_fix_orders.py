@@ -56,13 +56,26 @@ def test_size_reduction_keeps_its_priority(fix_adapter, initiator):
     initiator.expect_message(ExecType="F", ClOrdID="later", LastQty=1)
 
 
+@pytest.mark.xfail(strict=True, reason="a replace that keeps its priority reserves nothing")
+def test_unchanged_replace_lets_a_resting_sell_take_part_in_an_auction(fix_adapter, initiator):
+    desk = RiskDesk(fix_adapter.cluster)
+    initiator.enter_order("a", Side=2)
+    desk.apply_action("instrument call", SYMBOLS[0])
+    initiator.send_replace("b", "a", Side=2)
+    initiator.expect_message(ExecType=5, ClOrdID="b")
+    open_session(fix_adapter.cluster, 2).enter_order(50, price=parse_price("105"))
+    desk.apply_action("instrument uncross", SYMBOLS[0])
+    initiator.expect_message(ExecType="F", ClOrdID="b", LastPx="105.0000")
+
+
 def test_mass_cancel_selects_by_symbol_and_side(fix_adapter, initiator):
     for client_order_id, fields in dict(
             buy={}, sell=dict(Side=2, Price=101), short=dict(Side=5, Price=101),
             other=dict(Symbol=SYMBOLS[1], Side=2)).items():
         initiator.enter_order(client_order_id, **fields)
     for request_type, fields, expected_reason in [
-            (3, {}, "0"), (1, {}, "1"), (1, dict(Symbol=SYMBOLS[0], SecurityType="OPT"), None)]:
+            (3, {}, "0"), (1, {}, "1"), (1, dict(Symbol=SYMBOLS[0], SecurityType="OPT"), None),
+            (1, dict(Symbol=SYMBOLS[0], Side=8), None), (7, dict(Side=3), None)]:
         initiator.send_mass_cancel("refused", request_type, **fields)
         report = initiator.expect_message(MsgType="r", MassCancelResponse=0)
         assert report.get("MassCancelRejectReason") == expected_reason and report["Text"]
