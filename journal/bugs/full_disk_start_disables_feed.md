@@ -8,8 +8,8 @@ Symptom: After the disk is freed, the replica is healthy, but it logged "this re
 
 Cause: The feed starts once, and failed at the creation of its directory. The replica repeats its own writes.
 
-Fix: The start waits until the feed's directory opens, as it waits for a readable data directory. A feed whose socket cannot be opened still leaves the
-replica running without it.
+Fix: The start waits until the feed's directory opens, as it waits for a readable data directory. [A later fix](taken_feed_port_disables_feed.md) covers
+the feed's sockets.
 
 Test: `test_replica_that_cannot_create_its_feed_at_first_has_one_afterward`.
 

@@ -104,26 +104,16 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
     add_delivery_route(runtime, *node);
     node->set_clock([clock = LoopClock{}]() mutable { return clock.read(); });
     history::add_engine_log_route(runtime.get_http_router(), config.data_directory);
+    // A directory that the replica refuses must stay unchanged.
     if (node->get_replica().check_directory()) {
-      if (runtime.get_deployment().feed.is_enabled) {  // The feed cannot start later.
-        KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the feed's directory is writable", [&] {
-          return feed::ServingThread::open_disk(config).map([](const auto& /*disk*/) {});
-        }));
+      if (runtime.get_deployment().feed.is_enabled) {
+        KESTREL_RETURN_IF_ERROR(feed::FeedService::start(runtime).map(
+            [&](auto service) { feed_service = std::move(service); }));
+        node->set_feed_sink(*feed_service, runtime.get_context(), runtime.get_deployment().feed);
       }
       auto service = record::RecordService::start(runtime, **disk, *node);
       KESTREL_RETURN_IF_ERROR(service);
       record_service = std::move(*service);
-    }
-    if (runtime.get_deployment().feed.is_enabled) {
-      // A directory that the replica refuses must stay unchanged.
-      auto service = node->get_replica().check_directory().and_then(
-          [&] { return feed::FeedService::start(runtime); });
-      if (service) {
-        feed_service = std::move(*service);
-        node->set_feed_sink(*feed_service, runtime.get_context(), runtime.get_deployment().feed);
-      } else {
-        spdlog::error("this replica runs without a feed: {}", service.error().message);
-      }
     }
   } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());

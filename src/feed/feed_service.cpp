@@ -41,13 +41,17 @@ void wait_for_stop(const std::stop_token& stop_token, Duration timeout) {
 }  // namespace
 
 Result<std::unique_ptr<FeedService>> FeedService::start(NodeRuntime& runtime) {
-  std::unique_ptr<FeedService> service{new FeedService{runtime}};
-  KESTREL_RETURN_IF_ERROR(
-      service->sender_.open_send_socket(runtime.get_deployment(), runtime.get_node_config()));
+  std::unique_ptr<FeedService> service;
+  const auto start_server = [&]() -> Result<> {
+    service.reset(new FeedService{runtime});
+    KESTREL_RETURN_IF_ERROR(
+        service->sender_.open_send_socket(runtime.get_deployment(), runtime.get_node_config()));
+    return ServingThread::start(runtime.get_context(), runtime.get_deployment())
+        .map([&](auto server) { service->server_ = std::move(server); });
+  };
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&]() -> Result<> {
-    auto server = ServingThread::start(runtime.get_context(), runtime.get_deployment());
-    KESTREL_RETURN_IF_ERROR(server);
-    service->server_ = std::move(*server);
+    // No peer would publish in place of a replica that ran without its feed.
+    KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the feed can start", start_server));
     service->maintenance_thread_ =
         std::jthread{std::bind_front(&FeedService::run_maintenance, service.get())};
     ::pthread_setname_np(service->maintenance_thread_.native_handle(), "feed-repair");

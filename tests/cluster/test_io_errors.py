@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -123,6 +124,20 @@ def test_replica_that_cannot_create_its_feed_at_first_has_one_afterward(cluster)
                        "the feed's status")
         finally:
             os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_replica_whose_feed_port_is_taken_at_first_has_a_feed_afterward(cluster):
+    node = cluster.nodes["engine-0-1"]
+    cluster.run_command("down", node.name)
+    with socket.create_server((node.udp_address[0], 0)) as other_server:
+        name_line = f'name = "{node.name}"\n'
+        cluster.config_path.write_text(cluster.config_path.read_text().replace(
+            name_line, f"{name_line}feed_port = {other_server.getsockname()[1]}\n"))
+        cluster.run_command("up", "--timeout", 0)
+        node.wait_for_log_message("Address already in use")
+    cluster.start_nodes()
+    wait_until(lambda: node.send_request("GET", "/internal/v1/feed/status")[0] == 200,
+               "the feed's status")
 
 
 @pytest.mark.parametrize("system_call", ["pread64", "getdents64"])
