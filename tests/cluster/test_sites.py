@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.cluster import run_kestrel
+from support.cluster import Cluster, run_kestrel
 from support.session import PRICE, open_session
 from support.sites import SiteHosts
 from support.trader import BackgroundLoad
@@ -79,6 +79,26 @@ def test_survivors_reboot_in_turn_while_a_site_is_down(hosts):
                 hosts.run_command(name, "down")
             for name in SITES[site]:
                 hosts.run_command(name, "up", "--timeout", 0)
+        load.wait_for_trades()
+
+
+@pytest.mark.parametrize("is_peer_cut_off", [False, True], ids=["witness", "no_witness"])
+def test_down_after_a_crash_blocks_no_group_while_a_site_is_down(hosts, is_peer_cut_off):
+    replica, = list_site_nodes(hosts, "east", "sequencer")
+    peer, = list_site_nodes(hosts, "west", "sequencer")
+    host_name = get_host_name(hosts, replica)
+    directory = hosts.directories[host_name]
+    with BackgroundLoad(hosts.cluster) as load:
+        load.wait_for_trades()
+        hosts.cut_power("north")
+        load.wait_for_trades()
+        peer.set_fault_rules({"kinds": ["replication"], "drop": 1} if is_peer_cut_off
+                             else {"kinds": ["replication"], "delay_ms": 10})
+        Cluster(directory).nodes[replica.name].kill()
+        hosts.run_command(host_name, "down")
+        assert (directory / "data" / replica.name / "replica.witness").exists() != is_peer_cut_off
+        peer.set_fault_rules()
+        hosts.run_command(host_name, "up", "--timeout", 0)
         load.wait_for_trades()
 
 

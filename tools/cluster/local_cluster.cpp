@@ -18,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStopTimeout = 60s;
+/// Covers an election, and the second after which its winner reports the third replica as down.
+constexpr Duration kWitnessTimeout = 5s;
 constexpr Duration kPollInterval = 20ms;
 constexpr const char* kUnresponsiveState = "unresponsive";
 
@@ -99,7 +101,14 @@ Result<> LocalCluster::stop_all() const {
   std::vector<NodeId> gateways = node_ids;
   std::erase_if(gateways, [](NodeId node_id) { return node_id.role != Role::kGateway; });
   KESTREL_RETURN_IF_ERROR(stop_gateways(gateways));
+  std::vector<NodeId> crashed_replicas = local_nodes_;
+  std::erase_if(crashed_replicas, [this](NodeId node_id) {
+    const auto process = find_process(node_id);
+    return (process && !process->is_exiting()) ||
+           read_marker_status(*deployment_.find_node(node_id)) != MarkerStatus::kUnstored;
+  });
   const auto restart_result = restart_crashed_replicas();
+  const auto kept_replicas = wait_for_witnesses(std::move(crashed_replicas));
   KESTREL_RETURN_IF_ERROR(end_processes(node_ids, SIGTERM));
   if (const auto result = restart_result.and_then([this] { return check_clean_stops(); });
       !result) {
@@ -108,7 +117,7 @@ Result<> LocalCluster::stop_all() const {
         "replica could not record a clean stop: {}",
         result.error().message);
   }
-  return remove_shared_memory(/*keeps_unstored_data=*/true);
+  return remove_shared_memory(/*keeps_unstored_data=*/true, kept_replicas);
 }
 
 Result<> LocalCluster::kill_all() const {
@@ -344,6 +353,30 @@ Result<> LocalCluster::restart_crashed_replicas() const {
   return {};
 }
 
+/// Without its marker, a replica needs a witness to continue with its only running peer, and a new
+/// process has none at first. Returns those of `replicas` that need one and still have none.
+std::vector<NodeId> LocalCluster::wait_for_witnesses(std::vector<NodeId> replicas) const {
+  if (replicas.empty()) {
+    return {};
+  }
+  std::vector<NodeStatus> running_nodes = fetch_statuses();
+  std::erase_if(running_nodes, [this](const NodeStatus& node) {
+    return !node.pid || is_local_node(node.node_id);
+  });
+  std::erase_if(replicas, [&](NodeId replica) {
+    return std::ranges::count_if(running_nodes, [&](const NodeStatus& node) {
+             return get_replica(node.node_id, 0) == get_replica(replica, 0);
+           }) != 1;
+  });
+  const auto has_witness = [](const NodeStatus& status) {
+    const auto gauge = status.metrics.find("replication_has_witness");
+    return gauge != status.metrics.end() && gauge->second != 0;
+  };
+  std::ignore = wait_for_nodes(replicas, kWitnessTimeout, has_witness);
+  std::erase_if(replicas, [&](NodeId replica) { return has_witness(fetch_status(replica)); });
+  return replicas;
+}
+
 Result<> LocalCluster::check_clean_stops() const {
   for (const NodeId node_id : local_nodes_) {
     const NodeConfig& node = *deployment_.find_node(node_id);
@@ -356,7 +389,8 @@ Result<> LocalCluster::check_clean_stops() const {
   return {};
 }
 
-Result<> LocalCluster::remove_shared_memory(bool keeps_unstored_data) const {
+Result<> LocalCluster::remove_shared_memory(bool keeps_unstored_data,
+                                            const std::vector<NodeId>& kept_replicas) const {
   // Several hosts of one cluster may share this machine, and with it the files that no node owns.
   bool is_shared = false;
   std::vector<fs::path> paths;
@@ -375,7 +409,8 @@ Result<> LocalCluster::remove_shared_memory(bool keeps_unstored_data) const {
     }
   }
   for (const NodeConfig& node : deployment_.nodes) {
-    if (keeps_unstored_data && read_marker_status(node) == MarkerStatus::kForeign) {
+    if ((keeps_unstored_data && read_marker_status(node) == MarkerStatus::kForeign) ||
+        std::ranges::count(kept_replicas, node.id) > 0) {
       std::erase(paths, node.marker_path);
     }
   }

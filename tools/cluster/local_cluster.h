@@ -39,7 +39,8 @@ class LocalCluster {
   [[nodiscard]] Result<> wait_until_healthy(Duration timeout) const;
   [[nodiscard]] Result<> wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const;
   /// Stops the local nodes cleanly and removes the cluster's shared-memory files. Fails, and keeps
-  /// those files, if a replica still needs its marker. A foreign marker is kept without a failure.
+  /// those files, if a replica still needs its marker. A foreign marker is kept without a failure,
+  /// and so is that of a crashed replica which needs a witness and finds none.
   [[nodiscard]] Result<> stop_all() const;
   /// As stop_all, but with SIGKILL. Replicas treat the next start as one after a power loss.
   [[nodiscard]] Result<> kill_all() const;
@@ -78,8 +79,10 @@ class LocalCluster {
   [[nodiscard]] Result<> stop_gateways(const std::vector<NodeId>& node_ids) const;
   [[nodiscard]] Result<> check_no_foreground_nodes() const;
   [[nodiscard]] Result<> restart_crashed_replicas() const;
+  [[nodiscard]] std::vector<NodeId> wait_for_witnesses(std::vector<NodeId> replicas) const;
   [[nodiscard]] Result<> check_clean_stops() const;
-  [[nodiscard]] Result<> remove_shared_memory(bool keeps_unstored_data) const;
+  [[nodiscard]] Result<> remove_shared_memory(bool keeps_unstored_data,
+                                              const std::vector<NodeId>& kept_replicas = {}) const;
 
   Deployment deployment_;
   std::filesystem::path executable_;
