@@ -122,7 +122,11 @@ Result<EventPage> RecordReader::describe_gap(const FileView& view, const RecordQ
              replay->describe_state().index + 1 == query.position.index &&
              replay->describe_state().day_number == query.day_number &&
              !replay->get_engine().get_market().is_open()) {
-    page.header.status = PageStatus::kDayEnded;  // It is the last one that was archived.
+    const auto last_index = store_.find_archive_end(view.generation);
+    KESTREL_RETURN_IF_ERROR(last_index);
+    if (query.position.index > *last_index) {      // Otherwise a lost entry can be a trade break.
+      page.header.status = PageStatus::kDayEnded;  // It is the last one that was archived.
+    }
   }
   return page;
 }

@@ -406,17 +406,18 @@ Result<> RecordService::run_archive_job(ArchiveRequest job, const std::stop_toke
     ++file_coverage.day_number;
   }
   lock.unlock();
-  KESTREL_RETURN_IF_ERROR(store_pending_manifest(std::nullopt));
+  KESTREL_RETURN_IF_ERROR(store_pending_manifest(std::nullopt, 0));
   const ByteBuffer genesis_image =
       std::make_unique<EngineReplay>(runtime_.get_context(), runtime_.get_context().genesis)
           ->save_checkpoint();
   KESTREL_RETURN_IF_ERROR(
       store_->archive_files(*end_index, *readable_index, genesis_image,
                             std::bind_front(&RecordService::poll_long_task, this, stop_token)));
-  return store_pending_manifest(file_coverage);
+  return store_pending_manifest(file_coverage, *end_index);
 }
 
-Result<> RecordService::store_pending_manifest(std::optional<ArchiveCoverage> file_coverage) {
+Result<> RecordService::store_pending_manifest(std::optional<ArchiveCoverage> file_coverage,
+                                               std::uint64_t last_index) {
   if (pending_manifest_.empty()) {
     return {};  // An admin node of 0.4.0 sends none.
   }
@@ -427,6 +428,8 @@ Result<> RecordService::store_pending_manifest(std::optional<ArchiveCoverage> fi
   manifest.coverage =
       std::max(file_coverage ? std::max(manifest.coverage, *file_coverage) : ArchiveCoverage{},
                stored && stored->archive ? stored->archive->manifest.coverage : ArchiveCoverage{});
+  manifest.last_index =
+      std::max(last_index, stored && stored->archive ? stored->archive->manifest.last_index : 0);
   return catalog.store_manifest(catalog.get_directory(), manifest.encode());
 }
 

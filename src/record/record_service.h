@@ -40,8 +40,9 @@ class RecordService {
   void run_maintenance(const std::stop_token& stop_token);
   [[nodiscard]] Result<> run_archive_job(ArchiveRequest job, const std::stop_token& stop_token);
   /// The stored coverage never decreases. It includes the job's only with `file_coverage`, which is
-  /// that of the copied files.
-  [[nodiscard]] Result<> store_pending_manifest(std::optional<ArchiveCoverage> file_coverage);
+  /// that of the copied files. Those reach `last_index`.
+  [[nodiscard]] Result<> store_pending_manifest(std::optional<ArchiveCoverage> file_coverage,
+                                                std::uint64_t last_index);
   /// Enforces the record's limit during a copy. Returns whether the copy should stop.
   [[nodiscard]] bool poll_long_task(const std::stop_token& stop_token);
   void repair_from_peers(const std::stop_token& stop_token);

@@ -315,6 +315,22 @@ Result<RecordFiles> RecordStore::list_archived_files(const fs::path& directory) 
   return files;
 }
 
+// The manifest of an archive of 0.4.0 has no index, but each file's name has.
+Result<std::uint64_t> RecordStore::find_archive_end(std::uint8_t generation) {
+  const auto lookup = catalog_.find_archive(generation);
+  KESTREL_RETURN_IF_ERROR(lookup);
+  if (!lookup->archive) {
+    return make_error("{}", lookup->absence_cause);
+  }
+  const auto files = list_stored_files(lookup->archive->directory, FileLocation::kArchived);
+  KESTREL_RETURN_IF_ERROR(files);
+  std::uint64_t last_index = lookup->archive->manifest.last_index;
+  for (const RecordFile& file : *files) {
+    last_index = std::max(last_index, file.last_index);
+  }
+  return last_index;
+}
+
 void RecordStore::apply_corruption(RecordFiles& files, bool omits_unreadable_parts) {
   const std::scoped_lock lock{mutex_};
   RecordFiles intact_files;

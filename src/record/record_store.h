@@ -45,6 +45,9 @@ class RecordStore {
   [[nodiscard]] Result<RecordFiles> list_local_files(std::uint64_t readable_index);
   [[nodiscard]] Result<RecordFiles> list_archived_files(std::uint8_t generation);
   [[nodiscard]] Result<RecordFiles> list_archived_files(const std::filesystem::path& directory);
+  /// Returns the index through which an earlier generation's archive has had entries, including
+  /// those of files that are now damaged or missing.
+  [[nodiscard]] Result<std::uint64_t> find_archive_end(std::uint8_t generation);
   /// `file` is usable only through its `last_index`, and a checkpoint not at all. With a
   /// `read_error`, that lasts until retry_unreadable_files succeeds. Returns a description.
   Error mark_damage(const RecordFile& file, const std::optional<Error>& read_error);

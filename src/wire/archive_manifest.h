@@ -51,13 +51,14 @@ struct ArchiveManifest {
     load_fields(bytes, manifest.genesis_id, manifest.coverage.sequence,
                 manifest.coverage.day_number, manifest.first_day, manifest.engine_count,
                 manifest.first_instruments, manifest.instruments, manifest.firm_names,
-                manifest.accounts, manifest.moves, manifest.move_boundaries);
+                manifest.accounts, manifest.moves, manifest.move_boundaries, manifest.last_index);
     return manifest;
   }
   [[nodiscard]] ByteBuffer encode() const {
     CheckpointWriter writer;
     save_fields(writer, genesis_id, coverage.sequence, coverage.day_number, first_day, engine_count,
-                first_instruments, instruments, firm_names, accounts, moves, move_boundaries);
+                first_instruments, instruments, firm_names, accounts, moves, move_boundaries,
+                last_index);
     return writer.take_bytes();
   }
 
@@ -66,8 +67,9 @@ struct ArchiveManifest {
   [[nodiscard]] bool is_complete() const { return !firm_names.empty(); }
 
   std::uint64_t genesis_id = 0;
-  ArchiveCoverage coverage;     // Of the directory that has this copy.
-  std::uint32_t first_day = 0;  // In which the generation began.
+  ArchiveCoverage coverage;      // Of the directory that has this copy.
+  std::uint64_t last_index = 0;  // That directory has had the engine's log at least through it.
+  std::uint32_t first_day = 0;   // In which the generation began.
   std::uint32_t engine_count = 0;
   std::vector<Instrument> first_instruments;  // Of the genesis, whose placement a replay uses.
   std::vector<Instrument> instruments;        // Indexed by InstrumentId.

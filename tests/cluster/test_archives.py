@@ -218,6 +218,41 @@ def test_export_of_an_ended_day_is_refused_until_nothing_can_change_it(start_exc
     assert "final" not in result.stderr and result.stdout.count(",broken,") == 2
 
 
+@pytest.mark.parametrize("damage, has_manifest, starts_next_day", [
+    ("corrupt", True, True), ("truncate", True, False), ("remove", True, True),
+    ("remove", True, False), ("corrupt", False, False), ("truncate", False, True)])
+def test_damage_after_the_close_hides_no_break(start_archiving_cluster, tmp_path, damage,
+                                               has_manifest, starts_next_day):
+    def list_segments():
+        return set(tmp_path.glob("archive/*/engine-0/*.entries"))
+
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    match_number = execute_match(cluster)
+    archive_day(desk)
+    intact_paths = list_segments()
+    desk.run_command("trades break", match_number, "--reason=error")
+    if starts_next_day:
+        desk.start_day()
+    desk.run_command("orders archive --day-number 1")
+    restart_in_new_generation(cluster)
+    assert [row["event"] for row in export_archive(desk)].count("broken") == 2
+    cluster.run_command("down")
+    for path in list_segments() - intact_paths:
+        content = path.read_bytes()
+        if damage == "remove":
+            path.unlink()
+        else:
+            path.write_bytes(content[:64] + (bytes(len(content) - 64) if damage == "corrupt"
+                                             else b""))
+    if not has_manifest:
+        remove_manifests(tmp_path)
+    cluster.start_nodes()
+    assert "the record of engine 0 lacks the events" in expect_refused_export(desk)
+    rows = desk.export_orders("--day-number=1", "--generation=0", "--allow-gaps")
+    assert "gap" in {row["event"] for row in rows}
+
+
 def test_archiving_of_an_earlier_day_proves_nothing_about_a_later_one(start_archiving_cluster):
     cluster = start_archiving_cluster()
     desk = RiskDesk(cluster)
