@@ -252,8 +252,6 @@ def test_drop_copy_continues_while_another_shards_account_services_are_down(star
         copy.skip_to_message(ExecType="F")
 
 
-@pytest.mark.xfail(reason="firm_drop_copy_stops_with_other_shard: a trimmed journal",
-                   strict=True, raises=pytest.fail.Exception)
 def test_drop_copy_needs_no_other_shard_after_the_journal_is_trimmed(start_exchange):
     cluster, other_shard = start_sharded_exchange(
         start_exchange, *SMALL_FILES, "stream.journal_retention_bytes=1",
@@ -266,10 +264,4 @@ def test_drop_copy_needs_no_other_shard_after_the_journal_is_trimmed(start_excha
     with contextlib.closing(DropCopy(cluster)) as server:
         copy = log_on(server, login="copy")
         copy.socket.settimeout(15)
-        try:
-            copy.skip_to_message(ClOrdID="order")
-        except TimeoutError:
-            copy.socket.settimeout(TIMEOUT_SECONDS)
-            cluster.start_nodes()
-            copy.skip_to_message(ClOrdID="order")
-            pytest.fail("the report waits for the other shard's account services")
+        copy.skip_to_message(ClOrdID="order")

@@ -190,10 +190,11 @@ ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
   return copy;
 }
 
-ApiResult<LedgerCopy> ClusterReader::fetch_ledger_pages(Sequence min_sequence) {
+ApiResult<LedgerCopy> ClusterReader::fetch_ledger_pages(Sequence min_sequence,
+                                                        bool accepts_stored_copy) {
   LedgerCopy copy{.first_sequence = kMaxSequence};
   for (std::uint32_t shard = 0; shard < AccountShards{context_.config}.get_count(); ++shard) {
-    const auto part = fetch_shard_ledgers(shard, min_sequence);
+    const auto part = fetch_shard_ledgers(shard, min_sequence, accepts_stored_copy);
     KESTREL_RETURN_IF_ERROR(part);
     copy.first_sequence = std::min(copy.first_sequence, part->first_sequence);
     copy.last_sequence = std::max(copy.last_sequence, part->last_sequence);
@@ -202,9 +203,12 @@ ApiResult<LedgerCopy> ClusterReader::fetch_ledger_pages(Sequence min_sequence) {
   return copy;
 }
 
-ApiResult<LedgerCopy> ClusterReader::fetch_shard_ledgers(std::uint32_t shard,
-                                                         Sequence min_sequence) {
+ApiResult<LedgerCopy> ClusterReader::fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence,
+                                                         bool accepts_stored_copy) {
   LedgerTransfer transfer{context_, shard, min_sequence};
+  if (accepts_stored_copy) {
+    transfer.add_stored_sources();
+  }
   std::optional<LedgerCopy> copy;
   const auto poll = [&](MonotonicTime now) { transfer.on_poll(now); };
   const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {

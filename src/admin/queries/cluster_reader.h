@@ -77,8 +77,10 @@ class ClusterReader {
   [[nodiscard]] ApiResult<ReferenceSnapshot> fetch_reference_events(Sequence after,
                                                                     Sequence min_sequence);
   [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger(AccountId account_id, Sequence min_sequence);
-  /// Each ledger is exact at its own sequence; see LedgerCopy.
-  [[nodiscard]] ApiResult<LedgerCopy> fetch_ledger_pages(Sequence min_sequence);
+  /// Each ledger is exact at its own sequence; see LedgerCopy. With `accepts_stored_copy`, a shard
+  /// needs no account service; see LedgerTransfer::add_stored_sources.
+  [[nodiscard]] ApiResult<LedgerCopy> fetch_ledger_pages(Sequence min_sequence,
+                                                         bool accepts_stored_copy = false);
   /// As fetch_ledger_pages, but replays the copy's range, so that all are exact at one sequence.
   [[nodiscard]] ApiResult<LedgerCopy> fetch_all_ledgers(Sequence min_sequence);
 
@@ -126,7 +128,8 @@ class ClusterReader {
   /// Each engine answers at its own time.
   std::optional<std::map<AccountId, EngineTotals>> sum_engine_rows(
       std::span<const AccountId> account_ids, std::size_t engine_count);
-  ApiResult<LedgerCopy> fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence);
+  ApiResult<LedgerCopy> fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence,
+                                            bool accepts_stored_copy);
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
 
   /// Returns false to have the page requested again.

@@ -119,9 +119,15 @@ ApiResult<> FirmDirectory::catch_up(Call& call, Sequence min_sequence) {
                             "accounts are known only through sequence {} so far",
                             *sequence_);
     }
-    const auto result = call.get_reader().visit_range(
+    auto result = call.get_reader().visit_range(
         {*sequence_, std::min(min_sequence, *sequence_ + kMaxEventCount)},
         [this](EventSpan events) { apply_events(events); });
+    // The sequencer trims its journal only up to its stored copy of the ledgers.
+    if (!result && result.error().kind.http_status == kNotRetained.http_status) {
+      result = call.get_reader()
+                   .fetch_ledger_pages(*sequence_ + 1, /*accepts_stored_copy=*/true)
+                   .map([this](const LedgerCopy& copy) { apply_copy(copy); });
+    }
     if (!result) {
       copy_retry_time_ = {};
       return make_api_error(kUnavailable, "a shard's account services do not answer, and {}",
@@ -150,6 +156,14 @@ void FirmDirectory::apply_events(EventSpan events) {
   }
 }
 
+void FirmDirectory::apply_copy(const LedgerCopy& copy) {
+  for (const AccountLedger& ledger : copy.ledgers) {
+    firm_ids_[ledger.account_id] = ledger.firm_id;
+  }
+  account_ids_.clear();
+  sequence_ = copy.first_sequence;
+}
+
 ApiResult<> FirmDirectory::copy_ledgers(Call& call) {
   constexpr Duration kMaxPause = 250ms;
   std::this_thread::sleep_for(copy_time_ - read_clocks().monotonic);
@@ -157,11 +171,7 @@ ApiResult<> FirmDirectory::copy_ledgers(Call& call) {
   const auto copy = call.begin_read().and_then(
       [&](Sequence sequence) { return call.get_reader().fetch_ledger_pages(sequence); });
   KESTREL_RETURN_IF_ERROR(copy);
-  for (const AccountLedger& ledger : copy->ledgers) {
-    firm_ids_[ledger.account_id] = ledger.firm_id;
-  }
-  account_ids_.clear();
-  sequence_ = copy->first_sequence;
+  apply_copy(*copy);
   const MonotonicTime end_time = read_clocks().monotonic;
   copy_time_ = end_time + std::min(4 * (end_time - start_time), kMaxPause);
   return {};

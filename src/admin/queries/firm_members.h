@@ -8,6 +8,7 @@
 #include <set>
 
 #include "admin/api/api_result.h"
+#include "stream/client/ledger_transfer.h"
 #include "stream/event_ring.h"
 #include "wire/stream_messages.h"
 
@@ -60,6 +61,7 @@ class FirmDirectory {
   /// Copies the ledgers, or reads the stream through `min_sequence` if that fails.
   [[nodiscard]] ApiResult<> catch_up(Call& call, Sequence min_sequence);
   [[nodiscard]] ApiResult<> copy_ledgers(Call& call);
+  void apply_copy(const LedgerCopy& copy);
 
   std::timed_mutex mutex_;  // Held during a read or a copy.
   boost::unordered_flat_map<AccountId, FirmId> firm_ids_;
