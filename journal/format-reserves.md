@@ -14,7 +14,7 @@ A zero keeps today's meaning in all of the space below.
 | Engine's `Order` | None: `OrderFlags` has policy bits 0, 1 and 3-6 | Other terms go in a table by order index |
 | `OrderResponse` | `outcome` 9 and 10 | Refilled and decremented. `code` has 16 bits, and `quantity` 4 free ones |
 | `TradeReport` | Top 12 bits of `quantity` and of `chain_quantity` | Free. The journal keeps every bit |
-| `EngineAccount` | `superseded_requests`, 12 bytes, under rule version 3 | Free |
+| `EngineAccount` | 8 bytes of `superseded_requests`, since rule version 3 | Free |
 | `AccountLimits` | 2 bytes of padding; 16 more fit an event | Free |
 | `AccountLedger` | 1 byte of padding | Free |
 | `Instrument` | 12 more bytes fit an event | Free. Limits, phases and collars are events of their own |
@@ -36,4 +36,4 @@ A zero keeps today's meaning in all of the space below.
 
 ## What rule version 4 changed
 
-The genesis has the rule version. A creation supersedes earlier settings of its subject, and a call or uncross those of the other scope. A change of firm or operator restarts a pending withdrawal. A change of firm is recorded, and is a control (`kAccountMoved`). A deleted login keeps its firm, and a login has its generation. A repeated kill names its firm. A usage measurement excludes later trades, and a gross account that can have no order retains only its fills. A transfer has its id's text (`TransferRequest`), and a secret claim a sequence. An instrument import reports every refusal. The sequencer resolves the symbol of a restriction or cancel, and reports a dropped audit row. The sequencer keeps an account's earlier runs. A break resets the last price (`kLastPriceSet`), a listing keeps its reference price, and a new generation a call's duration. Log segments have version 4, checkpoints are compressed, a journal row holds a whole trade, and audit lines state their offset. The sequencer and the genesis have each account's highest executed order id of the day. A break has a context, and cancels orders above a limit. Halts, bands and filtered cancels are paged, and a command can finish after its confirmation. Datagram kinds 239, 242-243 and 246-247.
+The genesis has the rule version. A creation supersedes earlier settings of its subject, and a call or uncross those of the other scope. A change of firm or operator restarts a pending withdrawal. A change of firm is recorded, and is a control (`kAccountMoved`). A deleted login keeps its firm, and a login has its generation. A repeated kill names its firm. A usage measurement excludes later trades, and a gross account that can have no order retains only its fills. A transfer has its id's text (`TransferRequest`), and a secret claim a sequence. An instrument import reports every refusal. The sequencer resolves the symbol of a restriction or cancel, and reports a dropped audit row. The sequencer keeps an account's earlier runs. A break resets the last price (`kLastPriceSet`), a listing keeps its reference price, and a new generation a call's duration. Log segments have version 4, checkpoints are compressed, a journal row holds a whole trade, and audit lines state their offset. The sequencer and the genesis have each account's highest executed order id of the day. A break has a context, and cancels orders above a limit. An engine's account has a checksum of its expired orders. Halts, bands and filtered cancels are paged, and a command can finish after its confirmation. Datagram kinds 239, 242-243 and 246-247.

@@ -14,6 +14,9 @@ cancel depends on the process alone. The next process logs in as a reconnect of 
 
 The state directory must not have the password or anything that replaces it, since its copies travel. A ticket that only cancels would need a new kind of login at the gateways.
 
+So no fix for a reboot is possible within the protocol. A gateway takes a cancel only in a session, and both a login and a resume need the password. After a reboot, the adapter has only its disk. If that sufficed
+to log in, then so would a copy of the disk, for orders too; a key to decrypt the password would have to be on it as well. Cancel on disconnect covers a reboot, because the gateway then needs no request.
+
 Test: `test_stop_waits_for_a_pending_cancel`, `test_pending_cancel_survives_a_crash_without_a_logon` and
 `test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login`. The second is an expected failure where `keyctl` is forbidden.
 

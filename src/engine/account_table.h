@@ -39,11 +39,15 @@ struct alignas(64) EngineAccount {
     record_execution(is_buy, Money{} - value, break_number);
   }
 
+  /// Both require RuleVersion::kRelease041, which keeps the checksum in `superseded_requests`.
+  void add_expiry_term(std::uint32_t term) { superseded_requests.count += term; }
+  [[nodiscard]] std::uint32_t get_expiry_checksum() const { return superseded_requests.count; }
+
   AccountId account_id{};
   GatewayId owner = kNoGateway;  // The gateway that holds AccountControl::epoch.
   EpochTag epoch_tag;
   OrderId highest_order_id{};          // Of the trading day.
-  RequestCounter superseded_requests;  // Zero since RuleVersion::kRelease040.
+  RequestCounter superseded_requests;  // Unused by RuleVersion::kRelease040.
   MoneyCounter net_reserved;  // All that gateways reserved here, less all that was released.
   std::array<MoneyCounter, 2> side_counters;  // For sells, and for buys.
   std::uint64_t execution_count = 0;

@@ -126,7 +126,9 @@ FenceReply FenceHandler::make_reply(AccountIndex account_index) const {
           .highest_order_id = account.highest_order_id,
           .day_number = market_.get_day_number(),
           .day_execution_count = account.execution_count - control.earlier_execution_count,
-          .superseded_request_count = account.superseded_requests.estimate_recent_count(time_.log),
+          .expiry_checksum = rule_version_ >= RuleVersion::kRelease041
+                                 ? account.get_expiry_checksum()
+                                 : account.superseded_requests.estimate_recent_count(time_.log),
           .refill_milliseconds = control.get_refill_milliseconds(time_.log),
           .break_count = breaker_.get_break_count(account_index),
           .buy_counter = account.side_counters[1],

@@ -22,6 +22,7 @@ class LastTrades {
 
   /// Trades are recorded on `day_number`, unless it is 0: earlier rule versions lack this state.
   void set_day_number(std::uint32_t day_number) { day_number_ = day_number; }
+  [[nodiscard]] std::uint32_t get_day_number() const { return day_number_; }
 
   void record_trade(InstrumentId instrument_id, Price price) {
     const std::size_t index = to_underlying(instrument_id);

@@ -73,7 +73,12 @@ class Matcher {
     set_open_quantity(order, index, remaining_quantity);
   }
   void cancel_order(OrderIndex index, CancelReason reason) {
-    reduce_order(accounts_[orders_.read_order(index).account_index], index, 0, reason);
+    const Order& order = orders_.read_order(index);
+    EngineAccount& account = accounts_[order.account_index];
+    if (reason == CancelReason::kExpired) {
+      responses_.record_expiry(account, last_trades_.get_day_number(), order.order_id);
+    }
+    reduce_order(account, index, 0, reason);
   }
   /// Lowers it in the books and on the feed. The caller releases the difference.
   void set_open_quantity(Order& order, OrderIndex index, Quantity remaining_quantity) {

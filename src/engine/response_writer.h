@@ -7,6 +7,7 @@
 #include "core/rule_version.h"
 #include "engine/account_table.h"
 #include "engine/order_events.h"
+#include "wire/expiry_checksum.h"
 #include "wire/order_messages.h"
 #include "wire/superseded_messages.h"
 
@@ -22,6 +23,14 @@ class ResponseWriter {
 
   void set_rule_version(RuleVersion version) {
     has_superseded_layout_ = version < RuleVersion::kRelease040;
+    has_expiry_checksums_ = version >= RuleVersion::kRelease041;
+  }
+
+  /// Lets the account's later owners verify the response that they have missed.
+  void record_expiry(EngineAccount& account, std::uint32_t day_number, OrderId order_id) const {
+    if (has_expiry_checksums_) {
+      account.add_expiry_term(compute_expiry_term(day_number, order_id));
+    }
   }
 
   /// `sink` gets every change and rejection, also one that no gateway gets. Null ends that.
@@ -140,6 +149,7 @@ class ResponseWriter {
   ChannelTable& channels_;
   GatewayId source_gateway_ = kNoGateway;
   bool has_superseded_layout_ = false;
+  bool has_expiry_checksums_ = true;
   const OrderEventSink* event_sink_ = nullptr;
   MessageQueue* source_queue_ = nullptr;
   OrderResponse* last_response_ = nullptr;  // Valid until its queue gets another message.

@@ -153,6 +153,7 @@ constexpr const char* kUnversionedTables = R"(
     PRIMARY KEY (run_name, engine_index, order_key)) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS confirmed_cancels (
     username, order_key, PRIMARY KEY (username, order_key)) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS expiry_checksums (username PRIMARY KEY, checksum) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS min_order_id (order_id);
   CREATE TABLE IF NOT EXISTS deleted_logins (username PRIMARY KEY, next_order_id) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS client_clocks (

@@ -133,6 +133,9 @@ LoginStore::LoginStore(Database& database, std::string username, WallTime now, A
         read_columns(row, day_index, offset, previous_offset, first_time);
       },
       row_name_);
+  database_.query_rows(
+      "SELECT checksum FROM expiry_checksums WHERE username = ?",
+      [&](SQLite::Statement& row) { read_columns(row, state_.expiry_checksum); }, row_name_);
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
   state_.last_serial_number =
       std::max<std::uint64_t>(state_.last_serial_number, now.time_since_epoch() / 1us);
@@ -159,6 +162,10 @@ void LoginStore::save_state() {
     const auto& [day_index, offset, previous_offset, first_time] = state_.clock_offsets;
     database_.execute_statement("REPLACE INTO client_clocks VALUES (?, ?, ?, ?, ?)", row_name_,
                                 day_index, offset, previous_offset, first_time);
+  }
+  if (state_.expiry_checksum != saved_state_.expiry_checksum) {
+    database_.execute_statement("REPLACE INTO expiry_checksums VALUES (?, ?)", row_name_,
+                                state_.expiry_checksum);
   }
   saved_state_ = state_;
   const auto& cursor = state_.execution_cursor;

@@ -196,6 +196,8 @@ class LoginStore {
   // save_state stores changes to the following.
   [[nodiscard]] DayConfirmation& get_day_confirmation() { return state_.day_confirmation; }
   [[nodiscard]] ClientClockOffsets& get_client_clock_offsets() { return state_.clock_offsets; }
+  /// The last end marker's ExpiryChecksum, plus the term of each order that has expired since.
+  [[nodiscard]] std::uint32_t& get_expiry_checksum() { return state_.expiry_checksum; }
   /// Of the login's newest gateway session, whether or not its recovery has ended.
   [[nodiscard]] Epoch& get_granted_epoch() { return state_.granted_epoch; }
   /// No other client can have used the UserRefNum of a stored order through this epoch.
@@ -235,6 +237,7 @@ class LoginStore {
     Epoch granted_epoch{};
     std::vector<Message> import_filters;
     ClientClockOffsets clock_offsets;
+    std::uint32_t expiry_checksum = 0;
 
     bool operator==(const State&) const = default;
   };

@@ -5,6 +5,7 @@
 
 #include "core/decimal.h"
 
+#include "wire/expiry_checksum.h"
 #include "wire/ouch.h"
 
 namespace kestrel::fix {
@@ -349,6 +350,9 @@ void OrderTracker::close_order(Order& order, OrderStatus status, const std::stri
                                std::string request_id) {
   order.open_quantity = 0;
   order.status = status;
+  if (status == OrderStatus::kExpired) {
+    store_.get_expiry_checksum() += compute_expiry_term(order.trading_day, order.terms.order_id);
+  }
   Message fields{{Tag::kText, text}};
   if (status == OrderStatus::kCanceled && order.has_pending_cancel()) {
     request_id = std::exchange(order.cancel_client_order_id, {});

@@ -138,10 +138,19 @@ class OrderTracker final : public ClientListener {
     std::uint64_t reference = 0;
   };
 
+  /// Tests whether exactly the stored orders that are gone without a known cause have expired.
+  struct ExpiryCheck {
+    std::uint32_t remainder = 0;  // Of the end marker's checksum, which no order explains yet.
+    std::uint64_t last_order_key = 0;
+    std::vector<std::uint64_t> order_keys;  // Ascending. Empty at the end, unless they have.
+    bool is_done = false;
+  };
+
   /// What a new session restates, to be compared with the stored orders.
   struct Reconciliation {
     ouch::AccountQueryResponse end_marker;
     DayStart day_start;
+    ExpiryCheck expiry_check;
     std::deque<ExecutionReport> missed_executions;  // Those not yet applied.
     std::map<OrderId, RestatedOrder> open_orders;   // Those not yet matched.
     /// The quantity and notional of today's missed executions that no stored order explains.
@@ -226,6 +235,7 @@ class OrderTracker final : public ClientListener {
                                                 const Reconciliation& reconciliation) const;
   [[nodiscard]] bool may_follow_other_login(const ouch::Executed& report,
                                             const Reconciliation& reconciliation) const;
+  void check_expiry_slice(Reconciliation& reconciliation);
   /// Returns true once every order is compared or imported.
   bool reconcile_slice(Reconciliation& reconciliation);
   void reconcile_order(Order& order, Reconciliation& reconciliation);

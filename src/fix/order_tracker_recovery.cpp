@@ -7,6 +7,7 @@
 #include "client/execution_attribution.h"
 #include "fix/order_tracker.h"
 #include "fix/session_store.h"
+#include "wire/expiry_checksum.h"
 
 // A new OUCH session restates executions and open orders, but no other report. The others are
 // derived below from the difference to the stored orders. A FIX logon, an adapter restart and a
@@ -195,6 +196,8 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
     store_.set_account_id(*marker.account_id);
   }
   store_.set_cancel_on_disconnect(marker.has_cancel_on_disconnect);
+  const std::uint32_t new_expiries = marker.expiry_checksum - store_.get_expiry_checksum();
+  reconciliation.expiry_check = {.remainder = new_expiries, .is_done = new_expiries == 0};
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
   store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
@@ -357,6 +360,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
     }
   }
   store_.get_exclusive_epoch() = reconciliation.end_marker.account_epoch.value_or(Epoch{});
+  store_.get_expiry_checksum() = reconciliation.end_marker.expiry_checksum;
   store_.delete_confirmed_cancels();
   unsent_cancel_ids_.clear();
   has_reconciled_ = true;
@@ -365,7 +369,36 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
   return true;
 }
 
+// A day uses each UserRefNum once, so no other client's order has the term of an accepted one. An
+// order that was canceled instead, or any other that has expired, leaves a remainder.
+void OrderTracker::check_expiry_slice(Reconciliation& reconciliation) {
+  ExpiryCheck& check = reconciliation.expiry_check;
+  const std::vector<Order> orders = store_.load_open_orders(check.last_order_key, slice_size_);
+  for (const Order& order : orders) {
+    check.last_order_key = order.key;
+    const auto is_open = [&](const OrderTerms& terms) {
+      const auto entry = reconciliation.open_orders.find(terms.order_id);
+      return entry != reconciliation.open_orders.end() &&
+             is_restated_order(order, terms, entry->second);
+    };
+    if (order.status != OrderStatus::kPendingNew && order.generation == store_.get_generation() &&
+        !is_open(order.terms) && !is_open(order.new_terms) &&
+        find_cancel_state(order) == CancelState::kIneffective) {
+      check.remainder -= compute_expiry_term(order.trading_day, order.terms.order_id);
+      check.order_keys.push_back(order.key);
+    }
+  }
+  check.is_done = orders.size() < slice_size_;
+  if (check.is_done && check.remainder != 0) {
+    check.order_keys.clear();
+  }
+}
+
 bool OrderTracker::reconcile_slice(Reconciliation& reconciliation) {
+  if (!reconciliation.expiry_check.is_done) {
+    check_expiry_slice(reconciliation);
+    return false;
+  }
   event_time_.reset();
   std::vector<Order> orders = store_.load_open_orders(reconciliation.last_order_key, slice_size_);
   for (Order& order : orders) {
@@ -422,8 +455,8 @@ void OrderTracker::reconcile_open_order(Order& order, const RestatedOrder& resta
   }
 }
 
-// A gateway restates no closed order. So Expired is never reported here: the desk, a halt or
-// another client may have canceled the order before its day ended.
+// A gateway restates no closed order. So only the ExpiryCheck justifies Expired: the desk, a halt
+// or another client may have canceled the order before its day ended.
 void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& reconciliation) {
   const CancelState state = find_cancel_state(order);
   const bool may_have_expired = has_day_ended(order) || reconciliation.end_marker.is_market_closing;
@@ -433,6 +466,9 @@ void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& re
     end_unobserved_order(order, kHistoryUnavailable, reconciliation);  // It may have executed.
   } else if (order.has_ambiguous_execution) {
     end_unobserved_order(order, kOutcomeUnknown, reconciliation);
+  } else if (std::ranges::binary_search(reconciliation.expiry_check.order_keys, order.key) &&
+             !(order.has_pending_reduction() && may_have_applied_request(order, reconciliation))) {
+    close_order(order, OrderStatus::kExpired, ouch::get_cancel_reason_name(CancelReason::kExpired));
   } else if (order.status == OrderStatus::kPendingNew &&
              has_reached_no_engine(order, order.terms.order_id, reconciliation)) {
     reject_order(order, {OrderRejectCode::kOther, kNotLive});

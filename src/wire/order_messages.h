@@ -381,10 +381,12 @@ struct FenceReply {
   MatchNumber last_match_number{};  // Of the newest of them; 0 for none.
   OrderId highest_order_id{};       // Of the day `day_number`.
   std::uint32_t day_number = 0;
-  std::uint64_t day_execution_count = 0;       // That day's share of `execution_count`.
-  std::uint32_t superseded_request_count = 0;  // 0 since RuleVersion::kRelease040.
-  std::uint16_t refill_milliseconds = 0;       // What remains of the newest RateLimitUpdate's.
-  BreakCount break_count = 0;                  // The breaks in `execution_count`.
+  std::uint64_t day_execution_count = 0;  // That day's share of `execution_count`.
+  /// The sum of compute_expiry_term over the account's expired orders, ever. It is 0 under
+  /// RuleVersion::kRelease040, and before that the estimate of a RequestCounter.
+  std::uint32_t expiry_checksum = 0;
+  std::uint16_t refill_milliseconds = 0;  // What remains of the newest RateLimitUpdate's.
+  BreakCount break_count = 0;             // The breaks in `execution_count`.
   /// For net exposure: what one side has reserved, less what it has released, less the value that
   /// the other side has executed. The day's exposure is `buy_counter` - `carried_counter` for buys,
   /// and `sell_counter` + `carried_counter` for sells.

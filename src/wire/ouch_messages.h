@@ -105,6 +105,7 @@ enum class OptionTag : std::uint8_t {
   kAuctionBuy = 113,
   kMarketClosing = 114,
   kCloseDuration = 115,
+  kExpiryChecksum = 116,
   kSymbol = 120,
   kExecutionTime = 121,
   kDayStartTime = 122,
@@ -413,6 +414,7 @@ struct AccountQueryResponse {
   bool is_market_closing = false;
   /// With `day_start_time`: the previous day had ended this many nanoseconds before it, or earlier.
   std::uint64_t close_duration = 0;
+  std::uint32_t expiry_checksum = 0;  // With `execution_cursor`. See compute_expiry_term.
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

@@ -92,6 +92,7 @@ void visit_options(auto& message, auto&& visitor) {
     visitor(OptionTag::kMarketClosing, message.is_market_closing);
     visitor(OptionTag::kDayStartTime, message.day_start_time);
     visitor(OptionTag::kCloseDuration, message.close_duration);
+    visitor(OptionTag::kExpiryChecksum, message.expiry_checksum);
     visitor(OptionTag::kDayStartSequence, message.day_start_sequence);
     visitor(OptionTag::kAccountId, message.account_id);
     visitor(OptionTag::kPriorEpoch, message.prior_epoch);

@@ -109,8 +109,8 @@ def test_cancel_that_is_not_sent_before_the_order_expires_is_rejected(fix_adapte
     connection.expect_message(MsgType="j")
     cluster.start_nodes()
     for original_id, request_id in [("first", "lower"), ("second", "cancel")]:
-        connection.expect_message(ExecType=3, ClOrdID=original_id)
-        connection.expect_message(MsgType=9, ClOrdID=request_id, OrdStatus=3)
+        connection.expect_message(ExecType="C", ClOrdID=original_id)
+        connection.expect_message(MsgType=9, ClOrdID=request_id, OrdStatus="C")
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])
@@ -194,7 +194,7 @@ def test_order_that_expired_while_the_market_is_closing_is_not_reported_as_cance
     kill_nodes(cluster.get_nodes("engine-1")[:2])
     desk.run_command(desk.format_day_command("end") + " --timeout=1", expected_exit_code=2)
     initiator = fix_adapter.start_initiator(ResetOnLogon="Y").wait_for_logon()
-    initiator.expect_message(ExecType=3, ClOrdID="order")
+    initiator.expect_message(ExecType="C", ClOrdID="order")
 
 
 @pytest.mark.parametrize("command", ["day end --day-number 1", "account cancel-orders 1"])

@@ -245,7 +245,7 @@ def test_reused_user_ref_num_is_not_taken_for_an_order_of_the_day_before(fix_ada
     seller.execute_order(4, side="S")
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(Headline="unknown_execution")
-    connection.expect_message(ExecType=3, ClOrdID="a", CumQty=0)
+    connection.expect_message(ExecType="C", ClOrdID="a", CumQty=0)
     connection.expect_message(ExecType="D", ClOrdID="OUCH-1", CumQty=4)
 
 
@@ -262,11 +262,11 @@ def test_day_roll_while_the_adapter_is_down(fix_adapter):
     connection = log_on(fix_adapter, connection.next_number + 1)
     missing_number = connection.expect_message(MsgType=2)["BeginSeqNo"]
     connection.expect_message(ExecType="F", OrderID=order_id, LastQty=4)
-    connection.expect_message(ExecType=3, OrderID=order_id, CumQty=4)
+    connection.expect_message(ExecType="C", OrderID=order_id, CumQty=4)
     connection.resend_order("b", missing_number, first_time)
     connection.expect_message(ExecType=8, ClOrdID="b", OrdRejReason=8)
     connection.send_message(dict(PossResend="Y") | make_order("a"))
-    connection.expect_message(ExecType="I", OrderID=order_id, OrdStatus=3)
+    connection.expect_message(ExecType="I", OrderID=order_id, OrdStatus="C")
     assert connection.enter_order("a")["OrderID"] != order_id
     connection.send_message(make_order("c", MsgType="F", OrigClOrdID="a", OrdType=None, Price=None))
     connection.expect_message(ExecType=4, CumQty=0)

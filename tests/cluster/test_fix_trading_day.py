@@ -116,17 +116,50 @@ def wait_for_accepted_order(connection, allowed_reasons=("market_closed", "stale
     wait_until(try_order)
 
 
-@pytest.mark.xfail(reason="fix-accepted-order-not-live: a gateway restates no closed order",
-                   strict=True, raises=pytest.fail.Exception)
 def test_order_that_expires_while_its_session_is_disconnected_is_expired(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
     connection.log_out()
     roll_day(cluster, open_session(cluster, 2))
-    report = log_on(fix_adapter, connection.next_number).expect_message(ClOrdID="a", LeavesQty=0)
-    if report["ExecType"] == "3":
-        pytest.fail("the order is Done for Day instead of Expired")
-    check_fields(report, dict(ExecType="C", OrdStatus="C"))
+    log_on(fix_adapter, connection.next_number).expect_message(
+        ExecType="C", OrdStatus="C", ClOrdID="a", LeavesQty=0)
+
+
+def test_missed_expiries_are_verified_day_after_day(fix_adapter, cluster, desk):
+    observer = open_session(cluster, 2)
+    connection = log_on(fix_adapter)
+    for day, absence in enumerate(["none", "one close", "desk cancel", "restart", "two closes"]):
+        for symbol in SYMBOLS[:2]:  # They are at different engines.
+            connection.enter_order(f"{day}-{symbol}", Symbol=symbol)
+        if absence != "none":
+            connection.log_out()
+        if absence == "desk cancel":
+            desk.run_command("account cancel-orders 1 --symbol", SYMBOLS[0])
+        elif absence == "restart":
+            fix_adapter.stop_process()
+            fix_adapter.start_process()
+        for _ in range(2 if absence == "two closes" else 1):
+            roll_day(cluster, observer)
+        if absence != "none":
+            connection = log_on(fix_adapter, connection.next_number)
+        for _ in range(2):
+            connection.expect_message(ExecType=3 if absence == "desk cancel" else "C")
+        if absence == "none":  # A Logon confirms the new day.
+            connection.log_out()
+            connection = log_on(fix_adapter, connection.next_number)
+
+
+def test_expiry_of_another_clients_order_does_not_stand_for_a_canceled_one(fix_adapter, cluster,
+                                                                           desk):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    desk.run_command("account cancel-orders 1")
+    observer = open_session(cluster, 2)
+    roll_day(cluster, observer)
+    assert open_session(cluster).enter_order(10) == 1  # With the terms of "a".
+    roll_day(cluster, observer)
+    log_on(fix_adapter, connection.next_number).expect_message(ExecType=3, ClOrdID="a")
 
 
 def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
@@ -140,7 +173,7 @@ def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
     roll_day(cluster, observer)
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(Headline="unknown_execution")
-    connection.expect_message(ExecType=3, ClOrdID="a", CumQty=0)
+    connection.expect_message(ExecType="C", ClOrdID="a", CumQty=0)
 
 
 def test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown(fix_adapter, cluster):
@@ -341,7 +374,7 @@ def test_quickfix_initiator_trades_across_a_roll(fix_adapter, cluster):
     roll_day(cluster, open_session(cluster, 3))
     initiator = fix_adapter.start_initiator().wait_for_logon()
     initiator.send_order("c")
-    initiator.expect_message(ExecType=3, ClOrdID="b")
+    initiator.expect_message(ExecType="C", ClOrdID="b")
     initiator.expect_message(ExecType=0, ClOrdID="c")
 
 
@@ -746,11 +779,11 @@ def test_status_does_not_describe_another_order_of_the_previous_day(fix_adapter,
     connection.log_out()
     roll_day(cluster, open_session(cluster, 2))
     connection = log_on(fix_adapter, connection.next_number)
-    connection.expect_message(ExecType=3)
+    connection.expect_message(ExecType="C")
     connection.send_message(make_status_request("a", Symbol=SYMBOLS[1], Side=2))
     connection.expect_message(ExecType="I", OrdRejReason=5)
     connection.send_message(make_status_request("a"))
-    assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus=3)["Text"]
+    assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus="C")["Text"]
 
 
 def test_status_does_not_describe_a_rejection_of_the_previous_day(fix_adapter, cluster):

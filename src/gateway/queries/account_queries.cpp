@@ -385,6 +385,9 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
     response.prior_epoch = account.get_prior_epoch();
     response.account_id = response.prior_epoch ? std::optional{account.get_id()} : std::nullopt;
     response.day_start_sequence = context_.day.find_start_sequence();
+    for (const FenceReply& reply : account.get_first_fence_replies()) {
+      response.expiry_checksum += reply.expiry_checksum;
+    }
   }
   if (request.is_restated && account.get_state() == AccountState::kActive) {
     response.epoch = account.get_epoch();

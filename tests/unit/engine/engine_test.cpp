@@ -98,6 +98,23 @@ TEST_F(EngineTest, EndOfDayExpiresOrdersAndRejectsNewOnes) {
               ElementsAre("canceled:T 0/1 4 released 400", "rejected:2 0/2 0 released 100"));
 }
 
+TEST_F(EngineTest, FenceReplySumsTheExpiriesOfEveryDaySinceRelease041) {
+  std::uint64_t sequence = 0;
+  for (std::uint32_t day_number = 1; day_number <= 3; ++day_number) {
+    engine_->set_rule_version(day_number == 1 ? RuleVersion::kRelease040 : kCurrentRuleVersion);
+    send_stamp(sequence);
+    send_message(make_order(0, 1, Side::kBuy, 1, 100));
+    send_message(make_order(0, 2, Side::kBuy, 1, 100));
+    send_message(CancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{1}});
+    set_market(++sequence, day_number, MarketPhase::kClosing);
+    set_market(++sequence, day_number + 1, MarketPhase::kOpen);
+  }
+  restart_from_checkpoint();
+  EXPECT_EQ(fence_account(0).expiry_checksum,
+            compute_expiry_term(2, OrderId{2}) + compute_expiry_term(3, OrderId{2}));
+  EXPECT_EQ(fence_account(1).expiry_checksum, 0U);
+}
+
 TEST_F(EngineTest, RejectsUnknownInstrumentsAndPricesBetweenTicks) {
   const auto send_order = [&](std::uint32_t order_id, std::uint16_t instrument,
                               std::uint32_t price) {
@@ -217,11 +234,11 @@ TEST_F(EngineTest, FenceReplyOfEarlierRulesEstimatesTheRequestsOfTheLastSecond) 
     send_message(make_order(0, order_id, Side::kBuy, 1, 100));
     send_message(CancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{order_id}});
   }
-  EXPECT_EQ(fence_account(0).superseded_request_count, 100U);
+  EXPECT_EQ(fence_account(0).expiry_checksum, 100U);
   log_time_ = LogTime{11'250ms};
-  EXPECT_EQ(fence_account(0).superseded_request_count, 75U);
+  EXPECT_EQ(fence_account(0).expiry_checksum, 75U);
   log_time_ = LogTime{12s};
-  EXPECT_EQ(fence_account(0).superseded_request_count, 0U);
+  EXPECT_EQ(fence_account(0).expiry_checksum, 0U);
 }
 
 TEST_F(EngineTest, KillFenceCancelsOrdersOnlyOfEarlierEpochsAndGrantsNothing) {

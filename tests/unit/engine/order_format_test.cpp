@@ -121,7 +121,7 @@ TEST_F(EngineTest, RulesOfRelease040ClearTheRequestCounterAndChangeTheResponse) 
   engine_->set_rule_version(RuleVersion::kRelease040);
   send_message(make_order(0, 2, Side::kBuy, 1, 100));
   EXPECT_THAT(take_responses(), ElementsAre("accepted 0/2 1 released 0"));
-  EXPECT_EQ(fence_account(0).superseded_request_count, 0);
+  EXPECT_EQ(fence_account(0).expiry_checksum, 0);
 }
 
 }  // namespace
