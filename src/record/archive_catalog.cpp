@@ -1,5 +1,7 @@
 #include "record/archive_catalog.h"
 
+#include <cstdlib>
+
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
@@ -35,6 +37,15 @@ Result<std::vector<fs::path>> list_entries(const fs::path& directory, std::strin
     return make_error("cannot list {}: {}", directory.native(), error.message());
   }
   return paths;
+}
+
+Result<ChecksummedFile> read_manifest_file(const fs::path& directory) {
+  if (std::error_code error; !fs::exists(directory, error) && !error) {
+    return ChecksummedFile{FileStatus::kMissing};
+  }
+  return open_posix_disk_reader(directory).and_then([](const auto& disk) {
+    return read_checksummed_file(*disk, kManifestName, kManifestVersion);
+  });
 }
 
 }  // namespace
@@ -115,14 +126,29 @@ Result<ArchiveCatalog::Lookup> ArchiveCatalog::find_archive(std::uint8_t generat
   return Lookup{.absence_cause = std::move(cause)};
 }
 
+Result<std::vector<std::uint64_t>> ArchiveCatalog::list_candidate_ids(
+    std::uint8_t generation) const {
+  const std::string prefix = format_generation_prefix(generation);
+  const auto directories = list_entries(root_, prefix);
+  KESTREL_RETURN_IF_ERROR(directories);
+  std::vector<std::uint64_t> genesis_ids;
+  for (const fs::path& directory : *directories) {
+    const std::uint64_t id =
+        std::strtoull(directory.filename().c_str() + prefix.size(), nullptr, 16);
+    const auto file = read_manifest_file(get_directory(generation, id));
+    KESTREL_RETURN_IF_ERROR(file);
+    Bytes payload = file->payload;
+    if (file->status != FileStatus::kValid ||
+        consume_value<PasswordHash>(payload) == cluster_tag_) {
+      genesis_ids.push_back(id);
+    }
+  }
+  return genesis_ids;
+}
+
 Result<std::optional<ArchiveManifest>> ArchiveCatalog::load_manifest(
     const fs::path& directory) const {
-  if (std::error_code error; !fs::exists(directory, error) && !error) {
-    return std::nullopt;
-  }
-  const auto file = open_posix_disk_reader(directory).and_then([](const auto& disk) {
-    return read_checksummed_file(*disk, kManifestName, kManifestVersion);
-  });
+  const auto file = read_manifest_file(directory);
   KESTREL_RETURN_IF_ERROR(file);
   Bytes payload = file->payload;
   if (consume_value<PasswordHash>(payload) != cluster_tag_) {

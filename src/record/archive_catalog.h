@@ -39,6 +39,10 @@ class ArchiveCatalog {
   [[nodiscard]] Result<> store_manifest(const std::filesystem::path& directory, Bytes manifest);
   /// An earlier generation's result stays valid for as long as the catalog exists.
   [[nodiscard]] Result<Lookup> find_archive(std::uint8_t generation);
+  /// Returns the genesis id of each of the generation's directories that can be this cluster's,
+  /// which only another cluster's manifest rules out.
+  [[nodiscard]] Result<std::vector<std::uint64_t>> list_candidate_ids(
+      std::uint8_t generation) const;
 
  private:
   /// Each returns std::nullopt unless `directory` is known to be of this cluster.

@@ -32,8 +32,24 @@ Result<> copy_archived_files(RecordStore& store, std::uint8_t generation, std::u
       continue;
     }
     KESTREL_RETURN_IF_ERROR(store.check_free_space(directory, 0));
-    KESTREL_RETURN_IF_ERROR(store.add_file(
-        directory, extent, [&](File& file) { return peer.copy_file(generation, extent, file); }));
+    KESTREL_RETURN_IF_ERROR(store.add_file(directory, extent, [&](File& file) {
+      return peer.copy_file(generation, genesis_id, extent, file);
+    }));
+  }
+  return {};
+}
+
+// An archive of 0.4.0 is readable only once the operator supplies its genesis, and must outlast its
+// hosts until then.
+Result<> copy_unidentified_archives(RecordStore& store, std::uint8_t generation, RecordPeer& peer) {
+  const auto own = store.get_catalog().find_archive(generation);
+  KESTREL_RETURN_IF_ERROR(own);
+  const auto genesis_ids = peer.list_candidate_ids(generation);
+  KESTREL_RETURN_IF_ERROR(genesis_ids);
+  for (const std::uint64_t genesis_id : *genesis_ids) {
+    if (!own->archive || own->archive->manifest.genesis_id == genesis_id) {
+      KESTREL_RETURN_IF_ERROR(copy_archived_files(store, generation, genesis_id, peer));
+    }
   }
   return {};
 }
@@ -46,7 +62,7 @@ Result<> copy_archive(RecordStore& store, const Genesis& genesis, std::uint8_t g
   KESTREL_RETURN_IF_ERROR(manifest);
   const bool is_current = generation == genesis.generation;
   if (!is_current && !*manifest) {
-    return {};
+    return copy_unidentified_archives(store, generation, peer);
   }
   ArchiveCatalog& catalog = store.get_catalog();
   const std::uint64_t genesis_id = is_current ? genesis.id : (*manifest)->genesis_id;
@@ -98,8 +114,9 @@ Result<> repair_record(RecordStore& store, const Genesis& genesis, std::uint64_t
     }
     FileExtent copy = extent;
     copy.location = FileLocation::kRetained;
-    KESTREL_RETURN_IF_ERROR(store.add_file(
-        copy, [&](File& file) { return peer.copy_file(genesis.generation, extent, file); }));
+    KESTREL_RETURN_IF_ERROR(store.add_file(copy, [&](File& file) {
+      return peer.copy_file(genesis.generation, genesis.id, extent, file);
+    }));
   }
   return {};
 }

@@ -12,10 +12,13 @@ class RecordPeer {
   /// Returns its files of one generation in ascending order. Fails if they have another genesis.
   [[nodiscard]] virtual Result<std::vector<FileExtent>> list_files(std::uint8_t generation,
                                                                    std::uint64_t genesis_id) = 0;
-  [[nodiscard]] virtual Result<> copy_file(std::uint8_t generation, const FileExtent& extent,
-                                           File& destination) = 0;
+  [[nodiscard]] virtual Result<> copy_file(std::uint8_t generation, std::uint64_t genesis_id,
+                                           const FileExtent& extent, File& destination) = 0;
   /// Returns std::nullopt if it has no archive of `generation`.
   [[nodiscard]] virtual Result<std::optional<ArchiveManifest>> fetch_manifest(
+      std::uint8_t generation) = 0;
+  /// See ArchiveCatalog::list_candidate_ids.
+  [[nodiscard]] virtual Result<std::vector<std::uint64_t>> list_candidate_ids(
       std::uint8_t generation) = 0;
   /// Returns the size in bytes of its archive of the current generation.
   [[nodiscard]] virtual Result<std::uint64_t> fetch_archived_size() = 0;

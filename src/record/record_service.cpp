@@ -16,6 +16,7 @@ namespace {
 
 constexpr const char* kFileListPath = "/internal/v1/record/files";
 constexpr const char* kFilePartPath = "/internal/v1/record/file";
+constexpr const char* kCandidatesPath = "/internal/v1/record/candidates";
 
 constexpr WorkerPool kStatusPool{1};
 constexpr WorkerPool kReplayPool{1};  // So queries take at most one CPU of a replica.
@@ -74,6 +75,13 @@ std::uint8_t get_requested_generation(const ReceivedRequest& request, const Gene
   return get_query_number(request, "generation", genesis.generation);
 }
 
+/// Only an earlier generation can have several directories.
+std::uint64_t get_requested_genesis_id(const ReceivedRequest& request, const Genesis& genesis) {
+  return get_requested_generation(request, genesis) == genesis.generation
+             ? genesis.id
+             : get_query_number(request, "genesis_id", std::uint64_t{0});
+}
+
 class HttpPeer final : public RecordPeer {
  public:
   HttpPeer(const Deployment& deployment, const NodeConfig& node, std::function<bool()> should_stop)
@@ -81,7 +89,7 @@ class HttpPeer final : public RecordPeer {
 
   Result<std::vector<FileExtent>> list_files(std::uint8_t generation,
                                              std::uint64_t genesis_id) override {
-    auto body = send_request({"GET", kFileListPath}, generation)
+    auto body = send_request({"GET", kFileListPath}, generation, genesis_id)
                     .and_then(decode_body<std::uint64_t, FileExtent>);
     KESTREL_RETURN_IF_ERROR(body);
     if (body->header != genesis_id) {
@@ -98,16 +106,23 @@ class HttpPeer final : public RecordPeer {
                                      : std::nullopt;
   }
 
+  Result<std::vector<std::uint64_t>> list_candidate_ids(std::uint8_t generation) override {
+    return send_request({"GET", kCandidatesPath}, generation)
+        .and_then(decode_body<std::uint8_t, std::uint64_t>)
+        .map([](const auto& body) { return body.rows; });
+  }
+
   Result<std::uint64_t> fetch_archived_size() override {
     return send_node_request(deployment_, node_, {"GET", kRecordRangesPath}, kPeerTimeout)
         .and_then(decode_body<RecordUsage, RecordRange>)
         .map([](const auto& body) { return body.header.archived_size; });
   }
 
-  Result<> copy_file(std::uint8_t generation, const FileExtent& extent,
+  Result<> copy_file(std::uint8_t generation, std::uint64_t genesis_id, const FileExtent& extent,
                      File& destination) override {
     for (FilePartRequest request{extent}; !should_stop_(); request.offset += kFilePartSize) {
-      const auto part = send_request({"POST", kFilePartPath, encode_value(request)}, generation);
+      const auto part =
+          send_request({"POST", kFilePartPath, encode_value(request)}, generation, genesis_id);
       KESTREL_RETURN_IF_ERROR(part);
       KESTREL_RETURN_IF_ERROR(destination.write(request.offset, std::as_bytes(std::span{*part})));
       if (part->size() < kFilePartSize) {
@@ -119,9 +134,9 @@ class HttpPeer final : public RecordPeer {
   }
 
  private:
-  [[nodiscard]] Result<std::string> send_request(HttpRequest request,
-                                                 std::uint8_t generation) const {
-    request.target += fmt::format("?generation={}", generation);
+  [[nodiscard]] Result<std::string> send_request(HttpRequest request, std::uint8_t generation,
+                                                 std::uint64_t genesis_id = 0) const {
+    request.target += fmt::format("?generation={}&genesis_id={}", generation, genesis_id);
     return send_node_request(deployment_, node_, request, kPeerTimeout);
   }
 
@@ -185,6 +200,13 @@ void RecordService::add_routes(HttpRouter& router) {
             std::bind_front(&RecordService::serve_archive, this));
   add_route("GET", kRecordManifestPath, kReplayPool,
             std::bind_front(&RecordService::serve_manifest, this));
+  add_route("GET", kCandidatesPath, kCopyPool, [this](const ReceivedRequest& request) {
+    const std::uint8_t generation =
+        get_requested_generation(request, runtime_.get_context().genesis);
+    return store_->get_catalog().list_candidate_ids(generation).map([&](const auto& genesis_ids) {
+      return encode_record_body(generation, genesis_ids);
+    });
+  });
   add_route("GET", kFileListPath, kCopyPool,
             std::bind_front(&RecordService::serve_file_list, this));
   add_route("POST", kFilePartPath, kCopyPool,
@@ -304,18 +326,19 @@ Result<std::string> RecordService::serve_manifest(const ReceivedRequest& request
       });
 }
 
+Result<RecordFiles> RecordService::list_requested_archive(const ReceivedRequest& request) {
+  const Genesis& genesis = runtime_.get_context().genesis;
+  return store_->list_archived_files(store_->get_catalog().get_directory(
+      get_requested_generation(request, genesis), get_requested_genesis_id(request, genesis)));
+}
+
 Result<std::string> RecordService::serve_file_list(const ReceivedRequest& request) {
   const Genesis& genesis = runtime_.get_context().genesis;
   const std::uint8_t generation = get_requested_generation(request, genesis);
-  std::uint64_t genesis_id = genesis.id;
-  if (generation != genesis.generation) {
-    const auto lookup = store_->get_catalog().find_archive(generation);
-    KESTREL_RETURN_IF_ERROR(lookup);
-    genesis_id = lookup->archive ? lookup->archive->manifest.genesis_id : 0;
-  }
+  const std::uint64_t genesis_id = get_requested_genesis_id(request, genesis);
   const auto files = fetch_status().and_then([&](const RecordStatus& status) {
     return generation == genesis.generation ? store_->list_files(status.readable_index)
-                                            : store_->list_archived_files(generation);
+                                            : list_requested_archive(request);
   });
   KESTREL_RETURN_IF_ERROR(files);
   std::vector<FileExtent> extents;
@@ -329,14 +352,13 @@ Result<std::string> RecordService::serve_file_part(const ReceivedRequest& reques
   KESTREL_RETURN_IF_ERROR(body);
   const FileExtent& extent = body->header.extent;
   // The requester has the extent from serve_file_list, so its entries are committed.
-  const Genesis& genesis = runtime_.get_context().genesis;
   const auto has_extent = [&](const RecordFile& candidate) {
     return candidate.kind == extent.kind && candidate.start_index == extent.start_index &&
            candidate.last_index >= extent.last_index;
   };
   const bool is_archived = extent.location == FileLocation::kArchived;
-  auto files = is_archived ? store_->list_archived_files(get_requested_generation(request, genesis))
-                           : store_->list_local_files(extent.last_index);
+  auto files =
+      is_archived ? list_requested_archive(request) : store_->list_local_files(extent.last_index);
   if (!is_archived && files && std::ranges::none_of(*files, has_extent)) {
     files = store_->list_files(extent.last_index);  // It includes the overflow directory.
   }

@@ -34,6 +34,7 @@ class RecordService {
   [[nodiscard]] Result<std::string> serve_ranges();
   [[nodiscard]] Result<std::string> serve_archive(const ReceivedRequest& request);
   [[nodiscard]] Result<std::string> serve_manifest(const ReceivedRequest& request);
+  [[nodiscard]] Result<RecordFiles> list_requested_archive(const ReceivedRequest& request);
   [[nodiscard]] Result<std::string> serve_file_list(const ReceivedRequest& request);
   [[nodiscard]] Result<std::string> serve_file_part(const ReceivedRequest& request);
 

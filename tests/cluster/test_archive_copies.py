@@ -39,6 +39,25 @@ def test_current_archive_survives_the_replacement_of_all_hosts(init_exchange, wa
     assert export_first_day(hosts) == rows
 
 
+def test_archive_without_its_genesis_survives_the_replacement_of_all_hosts(init_exchange,
+                                                                           watch_directory):
+    hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)
+    rows = archive_first_day(hosts, (2, 2))
+    genesis = (hosts.cluster.directory / "genesis.bin").read_bytes()
+    hosts.start_new_generation("abc", 1)
+    for name in "abc":
+        hosts.run_command(name, "down")
+    for directory in hosts.directories.values():  # As after a restore by 0.4.0.
+        for path in [*directory.glob("archive/*/*/manifest"), *directory.glob("genesis.bin.*")]:
+            path.unlink()
+    hosts.start_nodes("abc")
+    for old_name, new_name in zip("abc", "def"):
+        hosts.replace_host(old_name, new_name)
+    for name in "def":
+        (hosts.directories[name] / "genesis.bin.generation-0").write_bytes(genesis)
+    assert export_first_day(hosts) == rows
+
+
 def test_partial_archive_of_an_earlier_generation_is_completed_from_both_peers(init_exchange,
                                                                                watch_directory):
     def list_files(name):
