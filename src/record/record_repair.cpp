@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "replication/durable_state.h"
+
 namespace kestrel::record {
 namespace {
+
+constexpr const char* kFillingFlagName = "record.filling";
 
 /// Returns whether a replay of `files`, which have the `ranges`, gains nothing from `extent`.
 bool is_redundant(const FileExtent& extent, const RecordFiles& files,
@@ -129,7 +133,22 @@ Result<> copy_archives(RecordStore& store, const Genesis& genesis, RecordPeer& p
   return {};
 }
 
-bool has_archives_of_old_peer(RecordStore& store, const Genesis& genesis, RecordPeer& peer) {
+Result<bool> initialize_filling_flag(Disk& disk) {
+  const auto record = replication::DurableState::read_file_record(disk);
+  KESTREL_RETURN_IF_ERROR(record);
+  if (!*record) {
+    KESTREL_RETURN_IF_ERROR(
+        disk.open_writable_file(kFillingFlagName).and_then([](const FilePointer& file) {
+          return file->sync();
+        }));
+  }
+  return disk.has_file(kFillingFlagName);
+}
+
+Result<> clear_filling_flag(Disk& disk) { return disk.unlink_file(kFillingFlagName); }
+
+bool has_archives_of_old_peer(RecordStore& store, const Genesis& genesis, RecordPeer& peer,
+                              bool has_filling_flag) {
   const auto has_archive = [&](std::uint8_t generation) {
     const auto files = store.list_archived_files(generation);
     return files && !files->empty();
@@ -139,7 +158,8 @@ bool has_archives_of_old_peer(RecordStore& store, const Genesis& genesis, Record
   }
   const auto size = peer.fetch_archived_size();
   return size && (*size == 0 || has_archive(genesis.generation)) &&
-         std::ranges::all_of(std::views::iota(std::uint8_t{0}, genesis.generation), has_archive);
+         (!has_filling_flag ||
+          std::ranges::all_of(std::views::iota(std::uint8_t{0}, genesis.generation), has_archive));
 }
 
 }  // namespace kestrel::record

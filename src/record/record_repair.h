@@ -33,9 +33,16 @@ class RecordPeer {
 /// `genesis`.
 [[nodiscard]] Result<> copy_archives(RecordStore& store, const Genesis& genesis, RecordPeer& peer);
 
+/// Returns whether a release after 0.4.0 has found the data directory empty, and has not yet called
+/// clear_filling_flag. Call it before the replica first writes to `disk`.
+[[nodiscard]] Result<bool> initialize_filling_flag(Disk& disk);
+[[nodiscard]] Result<> clear_filling_flag(Disk& disk);
+
 /// A replica of 0.4.0 offers neither manifests nor archived files. Returns whether `peer` is one,
-/// and `store` has an archive of each generation of which `peer` can have one.
+/// and `store` has an archive of each generation of which `peer` can have one. It does not reveal
+/// its earlier generations' archives, which only a replica with the filling flag can have left
+/// behind.
 [[nodiscard]] bool has_archives_of_old_peer(RecordStore& store, const Genesis& genesis,
-                                            RecordPeer& peer);
+                                            RecordPeer& peer, bool has_filling_flag);
 
 }  // namespace kestrel::record

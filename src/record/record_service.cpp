@@ -147,8 +147,9 @@ class HttpPeer final : public RecordPeer {
 
 }  // namespace
 
-RecordService::RecordService(NodeRuntime& runtime, EngineNode& node)
+RecordService::RecordService(NodeRuntime& runtime, Disk& disk, EngineNode& node)
     : runtime_{runtime},
+      disk_{disk},
       node_{node},
       store_{std::make_shared<RecordStore>(runtime.get_deployment(), runtime.get_node_config(),
                                            runtime.get_context().genesis,
@@ -156,7 +157,15 @@ RecordService::RecordService(NodeRuntime& runtime, EngineNode& node)
 
 Result<std::unique_ptr<RecordService>> RecordService::start(NodeRuntime& runtime, Disk& disk,
                                                             EngineNode& node) {
-  std::unique_ptr<RecordService> service{new RecordService{runtime, node}};
+  std::unique_ptr<RecordService> service{new RecordService{runtime, disk, node}};
+  // The flag matters only for earlier generations' archives beside a peer of 0.4.0.
+  if (const Genesis& genesis = runtime.get_context().genesis;
+      genesis.generation > 0 && genesis.rule_version < RuleVersion::kRelease041) {
+    KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the data directory is writable", [&] {
+      return initialize_filling_flag(disk).map(
+          [&](bool is_set) { service->has_filling_flag_ = is_set; });
+    }));
+  }
   service->filling_gauge_.set(1);
   service->store_->enforce_limit();
   disk.set_retire_handler(std::bind_front(&RecordStore::retain_file, service->store_));
@@ -494,11 +503,12 @@ void RecordService::repair_from_peers(const std::stop_token& stop_token) {
     }
     const bool is_filling = filling_gauge_.get_value() != 0;
     copied_peers_[replica_index] = archive_result && record_result;
-    has_copied =
-        has_copied || copied_peers_[replica_index] ||
-        (is_filling && record_result && has_archives_of_old_peer(*store_, context.genesis, peer));
+    has_copied = has_copied || copied_peers_[replica_index] ||
+                 (is_filling && record_result &&
+                  has_archives_of_old_peer(*store_, context.genesis, peer, has_filling_flag_));
   }
   if (has_copied) {
+    has_filling_flag_ = has_filling_flag_ && !clear_filling_flag(disk_);
     filling_gauge_.set(0);
   }
 }

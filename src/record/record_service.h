@@ -20,7 +20,7 @@ class RecordService {
                                                                     Disk& disk, EngineNode& node);
 
  private:
-  RecordService(NodeRuntime& runtime, EngineNode& node);
+  RecordService(NodeRuntime& runtime, Disk& disk, EngineNode& node);
 
   void add_routes(HttpRouter& router);
   /// Fails unless the replica's files are usable.
@@ -49,11 +49,13 @@ class RecordService {
   void repair_from_peers(const std::stop_token& stop_token);
 
   NodeRuntime& runtime_;
+  Disk& disk_;
   EngineNode& node_;
   Replica& replica_ = node_.get_replica();
   const std::shared_ptr<RecordStore> store_;  // Shared with the Disk, which outlives the service.
   Metric& filling_gauge_ = runtime_.get_context().metrics.add_gauge(
       "record_filling", "1 until the order record has first copied what only a peer has");
+  bool has_filling_flag_ = false;
   std::bitset<kReplicaCount> copied_peers_;  // The replicas whose archives this process has copied.
 
   /// An applied index that was not yet synced, and when detect_sync_stall saw that.
