@@ -105,6 +105,8 @@ struct PendingCounts {
   std::uint32_t total = 0;
   std::uint32_t held_count = 0;
   MonotonicTime hold_progress_time;  // When a held request last got what it had waited for.
+  /// When a request last needed no hold, while another account had held requests.
+  MonotonicTime bystander_time = MonotonicTime::min();
   std::array<std::uint32_t, kMaxEngineCount> by_engine{};
 
   void add_request(EngineId engine_id) {

@@ -115,6 +115,10 @@ void AccountTable::submit_requests() {
     if (account->has_held_requests()) [[unlikely]] {
       holding_.add(*account);
       mark_changed(*account);
+    } else if (PendingCounts& counts = account->get_client().sink->pending_counts;
+               counts.held_count > 0)
+        [[unlikely]] {
+      counts.bystander_time = context_.now.monotonic;
     }
   }
   requests_.clear();

@@ -45,6 +45,7 @@ class AccountTable {
       flush_requests();
     }
   }
+  [[nodiscard]] const HoldTotals& get_hold_totals() const { return hold_totals_; }
   void flush_requests() {
     if (!requests_.empty()) {
       submit_requests();

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "core/time.h"
-#include "gateway/client_messages.h"
+#include "gateway/scheduling/hold_queue.h"
 
 namespace kestrel::gateway {
 
@@ -46,13 +46,24 @@ class RequestWindow {
 
   /// Returns whether a session has to wait for its held requests. An account at its limit can send
   /// faster than its releases return. Holds that do not advance must not delay its cancels.
+  /// A pause also stops the session's other accounts, so the window is larger while one is active.
   [[nodiscard]] static bool is_hold_window_exceeded(const PendingCounts& counts,
-                                                    MonotonicTime now) {
-    return counts.held_count > kMaxHeldCount && now - counts.hold_progress_time < kStallTimeout;
+                                                    const HoldTotals& totals, MonotonicTime now) {
+    if (counts.held_count <= kMaxHeldCount) [[likely]] {
+      return false;
+    }
+    const bool has_shared_window = now < counts.bystander_time + kBystanderTimeout &&
+                                   counts.held_count <= kMaxSharedHeldCount &&
+                                   totals.request_count <= kMaxSharedTotalCount;
+    return !has_shared_window && now - counts.hold_progress_time < kStallTimeout;
   }
 
  private:
   static constexpr std::uint32_t kMaxHeldCount = 1024;
+  // Both stay far below the limits at which a queue refuses requests.
+  static constexpr std::uint32_t kMaxSharedHeldCount = kMaxHeldRequestsPerAccount / 4;
+  static constexpr std::size_t kMaxSharedTotalCount = kMaxHeldRequests / 4;
+  static constexpr Duration kBystanderTimeout = 1s;
 
   std::size_t sample_distance_ = 0;  // The answers through that of the timed request.
   MonotonicTime sample_start_time_;

@@ -68,14 +68,14 @@ class HoldBacklogTest : public GatewayTest {
   static constexpr std::uint32_t kRoundCount = 40;
 
   /// Returns the reports. A round sends nothing while the session is paused.
-  Packets run_rounds(bool has_bystander) {
+  Packets run_rounds(bool has_bystander, int orders_per_round = 100) {
     TestClient client = connect_client(make_login("BROKER"));
     client.receive_packets(300ms);
     Packets packets;
     std::uint32_t order_id = 0;
     for (std::uint32_t round = 1; round <= kRoundCount; ++round) {
       get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
-      for (int count = 0; count < 100 && !client.get_socket().is_paused; ++count) {
+      for (int count = 0; count < orders_per_round && !client.get_socket().is_paused; ++count) {
         ++order_id;
         client.send_requests(make_buy(order_id, 10), make_cancel(order_id));
       }
@@ -90,14 +90,23 @@ class HoldBacklogTest : public GatewayTest {
     }
     return packets;
   }
+
+  static auto count_bystander_accepts(const Packets& packets) {
+    return std::ranges::count_if(packets, [](const std::string& packet) {
+      return packet.starts_with("accepted") && packet.ends_with(" 7");
+    });
+  }
 };
 
+TEST_F(HoldBacklogTest, AnotherAccountOfTheSessionIsServed) {
+  EXPECT_EQ(count_bystander_accepts(run_rounds(/*has_bystander=*/true)), kRoundCount);
+}
+
 /// Expected to fail: holds-stall-a-session in journal/bugs.
-TEST_F(HoldBacklogTest, KnownBugAnotherAccountOfTheSessionIsServed) {
-  const auto accept_count =
-      std::ranges::count_if(run_rounds(/*has_bystander=*/true), [](const std::string& packet) {
-        return packet.starts_with("accepted") && packet.ends_with(" 7");
-      });
+TEST_F(HoldBacklogTest, KnownBugAnotherAccountIsServedBeyondTheSharedWindow) {
+  const Packets packets = run_rounds(/*has_bystander=*/true, /*orders_per_round=*/400);
+  EXPECT_THAT(packets, testing::Each(testing::Not(StartsWith("rejected"))));
+  const auto accept_count = count_bystander_accepts(packets);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accept_count, kRoundCount), "accept_count");
 }
 
