@@ -86,14 +86,18 @@ std::vector<IndexRange> find_replayable_ranges(const RecordFiles& files) {
   return ranges;
 }
 
-bool has_entries(const RecordFiles& files, const FileExtent& segment) {
-  std::uint64_t index = segment.start_index;
+std::uint64_t find_entries_end(const RecordFiles& files, std::uint64_t start_index) {
+  std::uint64_t index = start_index;
   for (const RecordFile& file : files) {
     if (file.kind == FileKind::kSegment && file.start_index <= index) {
       index = std::max(index, file.last_index);
     }
   }
-  return index >= segment.last_index;
+  return index;
+}
+
+bool has_entries(const RecordFiles& files, const FileExtent& segment) {
+  return find_entries_end(files, segment.start_index) >= segment.last_index;
 }
 
 Result<StoredCheckpoint> read_checkpoint(const fs::path& path) {

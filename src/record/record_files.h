@@ -58,6 +58,8 @@ void sort_files(RecordFiles& files);
 
 /// Returns disjoint ranges in ascending order.
 [[nodiscard]] std::vector<IndexRange> find_replayable_ranges(const RecordFiles& files);
+/// Returns the index through which the segments of `files` have every entry after `start_index`.
+[[nodiscard]] std::uint64_t find_entries_end(const RecordFiles& files, std::uint64_t start_index);
 /// Returns whether the segments of `files` have every entry of `segment`.
 [[nodiscard]] bool has_entries(const RecordFiles& files, const FileExtent& segment);
 

@@ -64,6 +64,26 @@ Result<> copy_content(const fs::path& source_path, File& destination) {
   }
 }
 
+/// Writes a segment with the entries of `source` after `start_index`, and syncs as copy_content.
+Result<> copy_entries(const RecordFile& source, std::uint64_t start_index, File& destination) {
+  EntryReader reader;
+  KESTREL_RETURN_IF_ERROR(reader.open_segment(source, {.index = start_index}));
+  LogCursor cursor = reader.get_cursor();
+  const auto appender = std::make_unique<replication::SegmentAppender>();
+  KESTREL_RETURN_IF_ERROR(appender->start_file(destination, cursor, cursor.context.rule_version));
+  for (ByteBuffer batch; !reader.is_at_end(); batch.clear()) {
+    while (batch.size() < kCopyBatchSize && !reader.is_at_end()) {
+      if (const std::optional<StoredEntry> entry = reader.read_entry()) {
+        append_bytes(batch, entry->bytes);
+      }
+    }
+    KESTREL_RETURN_IF_ERROR(
+        appender->append_entries(destination, std::exchange(cursor, reader.get_cursor()), {batch}));
+    KESTREL_RETURN_IF_ERROR(destination.sync());
+  }
+  return {};
+}
+
 Result<> write_verified_file(const RecordFile& target, const FileProducer& write_content) {
   const auto file = open_posix_file(target.path, O_RDWR | O_CREAT | O_TRUNC);
   KESTREL_RETURN_IF_ERROR(file);
@@ -473,7 +493,14 @@ Result<> RecordStore::archive_file(const RecordFile& file, const RecordFiles& ar
   if (!has_content(archived_files, file)) {
     FileExtent extent = file;
     extent.location = FileLocation::kArchived;
-    if (Result<> result = add_file(extent, std::bind_front(copy_content, file.path)); !result) {
+    FileProducer write_content = std::bind_front(copy_content, file.path);
+    // An earlier day has archived the start of a segment that was still open.
+    if (const std::uint64_t index = find_entries_end(archived_files, file.start_index);
+        file.kind == FileKind::kSegment && index > file.start_index) {
+      extent.start_index = index;
+      write_content = std::bind_front(copy_entries, file, index);
+    }
+    if (Result<> result = add_file(extent, write_content); !result) {
       std::ignore = verify_file(file);  // The next attempt then copies its intact part.
       return result;
     }

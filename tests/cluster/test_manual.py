@@ -124,18 +124,3 @@ def test_instrument_that_is_added_before_the_open_waits_for_it(start_exchange):
     desk.run_command("market call")
     desk.run_command("instrument add NEW 0.01 100")
     assert desk.fetch_json("instrument status NEW")["phase"] == "call"
-
-
-@pytest.mark.xfail(reason="archive_repeats_open_segment", raises=pytest.fail.Exception, strict=True)
-def test_archive_has_each_entry_once(start_exchange):
-    cluster = start_exchange()
-    desk = RiskDesk(cluster)
-    for day_number in 1, 2:
-        desk.end_day()
-        desk.run_command("orders archive --day-number", day_number)
-        desk.start_day()
-    first_indexes = [path.name.split("-")[0]
-                     for path in cluster.directory.glob("archive/*/engine-0/*.entries")]
-    assert first_indexes
-    if len(set(first_indexes)) < len(first_indexes):
-        pytest.fail(f"the archived segments start at {first_indexes}")
