@@ -18,11 +18,11 @@ Bytes select_prefix(Bytes records) {
 
 }  // namespace
 
-std::size_t RecordQueue::push_records(Bytes records) {
+std::size_t RecordQueue::push_records(Bytes records, bool should_publish) {
   std::size_t size = 0;
   while (size < records.size() && producer_.has_space(kMaxRecordSize)) {
     const Bytes prefix = select_prefix(records.subspan(size));
-    if (!producer_.push(0, {}, prefix)) {
+    if (!producer_.push(should_publish ? 1 : 0, {}, prefix)) {
       break;
     }
     size += prefix.size();

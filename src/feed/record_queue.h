@@ -15,16 +15,16 @@ class RecordQueue {
       : producer_{memory_->bytes}, consumer_{memory_->bytes, can_consumer_sleep} {}
 
   /// Queues blocks from the start of `records`, as many as fit, and returns their size.
-  [[nodiscard]] std::size_t push_records(Bytes records);
+  [[nodiscard]] std::size_t push_records(Bytes records, bool should_publish);
   [[nodiscard]] bool take_wakeup_request() { return producer_.take_wakeup_request(); }
 
-  /// Calls `visitor(Bytes)` for the queued blocks, but for at most the queue's capacity. Returns
-  /// whether there were any.
+  /// Calls `visitor(Bytes, should_publish)` for the queued blocks, but for at most the queue's
+  /// capacity. Returns whether there were any.
   bool pop_records(auto visitor) {
     std::size_t size = 0;
     for (; size < kCapacity && consumer_.has_record(); consumer_.pop()) {
-      const Bytes records = consumer_.peek().value().payload;
-      visitor(records);
+      const auto [tag, records] = consumer_.peek().value();
+      visitor(records, tag != 0);
       size += records.size();
     }
     return size > 0;

@@ -106,7 +106,7 @@ std::size_t ServingThread::queue_records(Bytes records, FeedRole role) {
   if (is_new_role) [[unlikely]] {
     queued_role_ = role;
   }
-  const std::size_t size = queue_.push_records(records);
+  const std::size_t size = queue_.push_records(records, role.should_sink_publish);
   if (can_sleep_ && (queue_.take_wakeup_request() || is_new_role)) {
     wakeup_.signal();
   }
@@ -153,11 +153,12 @@ bool ServingThread::take_records() {
   if (const FeedRole role = queued_role_; std::exchange(role_, role) != role) {
     store_->poll(std::chrono::steady_clock::now());  // It determines which messages are recent.
   }
-  const auto relay_records = [this](Bytes records) {
-    store_->relay_records(records, *publisher_, role_.should_sink_publish);
+  // The next publisher starts at its own position, so it does not send this thread's backlog.
+  const auto relay_records = [this](Bytes records, bool was_publishing) {
+    store_->relay_records(records, *publisher_, was_publishing || role_.should_sink_publish);
   };
-  relay_records({});  // The role may have changed.
   const bool has_records = queue_.pop_records(relay_records);
+  relay_records({}, /*was_publishing=*/false);  // The role may have changed.
   publisher_->flush(std::chrono::steady_clock::now());
   return has_records;
 }
