@@ -13,7 +13,7 @@ Fix: The sequencer keeps it (`MarketCall`), in its checkpoints and across genera
 timed call. The engine applies both in one command. State in each engine was rejected: the sequencer would still need a copy for an added engine and for a
 genesis. A halt already covered new instruments, and no instrument can move during the market's call.
 
-Earlier rules recorded no such phase, so the activation and a restore of their backup take the one that all instruments share. A timed call then starts its duration again for new instruments.
+Earlier rules recorded no such phase, so the activation and a restore of their backup take the one that all instruments share. A timed call's start is then unknown: a new instrument gets up to its whole duration, as long as another is still in it.
 
 Test: tests/cluster/test_listing_phase.py, of which 15 of 18 cases failed before; `MarketCallTest`; `AuctionTest.ListingJoinsTheRestOfATimedCall`. The simulator checks each listing during an untimed call.
 

@@ -248,7 +248,8 @@ bool Gateway::is_window_exceeded(const gateway::PendingCounts& counts) const {
       return true;
     }
   }
-  return gateway::RequestWindow::is_hold_window_exceeded(counts, accounts_.get_hold_totals(), now_.monotonic);
+  return gateway::RequestWindow::is_hold_window_exceeded(counts, accounts_.get_hold_totals(),
+                                                         now_.monotonic);
 }
 
 bool Gateway::has_unanswered_requests(const Account& account) {

@@ -132,11 +132,12 @@ MarketCall ExchangeState::infer_market_call(
   }
   MarketCall call = MarketCall::infer_from_statuses(reference_data_);
   for (const auto& [sequence, event] : events) {
-    // Only the call's own event has its duration.
-    const bool is_current_call = call.awaits_uncross() && event.type == EventType::kTradingAction &&
-                                 event.get_body<TradingAction>().kind == TradingAction::Kind::kCall;
-    if (is_current_call || !is_confirmed(sequence)) {
+    const auto action = event.get_body<TradingAction>();
+    if (!is_confirmed(sequence)) {
       call.apply_event(event);
+    } else if (call.awaits_uncross() && event.type == EventType::kTradingAction &&
+               action.scope.is_market() && action.kind == TradingAction::Kind::kCall) {
+      call.adopt_duration(action.duration_ms);
     }
   }
   return call;

@@ -24,10 +24,15 @@ MarketCall MarketCall::infer_from_statuses(const ReferenceData& data) {
     } else if (status.phase != kCall || status.is_volatility_call) {
       return {};
     }
-    if (result && (result->phase_ != call.phase_ || result->cross_ != call.cross_)) {
+    const auto is_of_close = [](const MarketCall& other) {
+      return other.phase_ == kClosed || other.cross_ == CrossType::kClosing;
+    };
+    if (call.is_empty() || (result && is_of_close(*result) != is_of_close(call))) {
       return {};
     }
-    result = call;
+    if (!result || call.phase_ == kCall) {  // The engines end a timed call at different times.
+      result = call;
+    }
   }
   return result.value_or(MarketCall{});
 }
@@ -46,6 +51,7 @@ void MarketCall::apply_event(const StreamEvent& event) {
     cross_ = action.cross != CrossType::kNone ? action.cross : cross_;
     duration_ms_ = action.duration_ms;
     start_time_ = WallTime::max();
+    has_unknown_start_ = false;
   } else if (action.kind == TradingAction::Kind::kUncross && phase_ == kCall) {
     end_call();
   }
@@ -56,7 +62,8 @@ void MarketCall::update_timer(const ReferenceData& data, WallTime time) {
   const Duration duration = duration_ms_ * 1ms;
   if (start_time_ != WallTime::max() && time >= start_time_ + duration + duration / 10) {
     end_call();
-  } else if (start_time_ != WallTime::max() && time >= start_time_ + duration) {
+  } else if (has_unknown_start_ ||
+             (start_time_ != WallTime::max() && time >= start_time_ + duration)) {
     end_finished_call(data.get_instruments(), data.get_trading_data());
   }
   const bool is_running = duration_ms_ != 0 && !data.get_trading_data().is_market_halted() &&

@@ -18,6 +18,11 @@ class MarketCall {
   /// Starts, suspends or ends a timed call. It must follow each change of the market's halt, call
   /// or day, and precede each call and each make_listing.
   void update_timer(const ReferenceData& data, WallTime time);
+  /// For the result of infer_from_statuses. Its start is unknown, so the statuses tell its end.
+  void adopt_duration(std::uint32_t duration_ms) {
+    duration_ms_ = duration_ms;
+    has_unknown_start_ = true;
+  }
   /// Ends a timed call unless one of `instruments` is still in such a call.
   void end_finished_call(std::span<const Instrument> instruments, const TradingData& data);
 
@@ -35,10 +40,10 @@ class MarketCall {
 
   [[nodiscard]] bool is_empty() const { return phase_ == TradingPhase::kContinuous; }
   void save_state(CheckpointWriter& checkpoint) const {
-    save_fields(checkpoint, phase_, cross_, duration_ms_, start_time_);
+    save_fields(checkpoint, phase_, cross_, duration_ms_, start_time_, has_unknown_start_);
   }
   void load_state(Bytes& checkpoint) {
-    load_fields(checkpoint, phase_, cross_, duration_ms_, start_time_);
+    load_fields(checkpoint, phase_, cross_, duration_ms_, start_time_, has_unknown_start_);
   }
 
  private:
@@ -48,6 +53,7 @@ class MarketCall {
   CrossType cross_{};
   std::uint32_t duration_ms_ = 0;
   WallTime start_time_ = WallTime::max();  // While a timed call runs.
+  Flag has_unknown_start_ = false;
 };
 
 }  // namespace kestrel

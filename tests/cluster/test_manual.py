@@ -4,8 +4,6 @@ import os
 import re
 import tomllib
 
-import pytest
-
 from support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_kestrel, run_program
 from support.risk_desk import RiskDesk
 

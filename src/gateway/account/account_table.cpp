@@ -116,8 +116,7 @@ void AccountTable::submit_requests() {
       holding_.add(*account);
       mark_changed(*account);
     } else if (PendingCounts& counts = account->get_client().sink->pending_counts;
-               counts.held_count > 0)
-        [[unlikely]] {
+               counts.held_count > 0) [[unlikely]] {
       counts.bystander_time = context_.now.monotonic;
     }
   }
