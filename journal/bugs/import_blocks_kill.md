@@ -22,11 +22,11 @@ An import beside which no control waited also refused orders on a busy host, whi
 
 | Cause | Fix | Test |
 |---|---|---|
-| A backup ran up to 120,000 events ahead of the leader, and its status made each gateway fetch them as a gap | A backup's status omits an unfinished request. A gateway fetches what the leader has yet to publish in parts of 8,192 events, and decides its orders between them | `FastBackupTest` |
+| A backup ran up to 120,000 events ahead of the leader, and its status made each gateway fetch them as a gap | A backup [confirms no end](backup_confirms_stale_balance.md) during a long command. A gateway fetches what the leader has yet to publish in parts of 8,192 events, and decides its orders between them | `FastBackupTest` |
 | A poll applied up to 1 MiB of the engines' usage reports, which follow the import. Each costs as much as a row, so heartbeats waited | They apply in slices of 64, like rows | `FirmTest.SliceHasAtMost64UsageReportsAcrossCommands` |
 | The leader took its own long polls for a slow CPU and handed over, although a successor serves only after the import | A slow leader first finishes its command | `SlowLeaderTest.SlowLeaderHandsOverOnlyAfterItsLongCommand` |
 
-`test_queries_and_refused_controls_during_an_import_refuse_no_order` now has the default `silence_timeout`. Beside 6 to 12 busy processes, each in its own session, on three CPUs, 2 of 4 such updates refused orders before, and 0 of 4 after.
+`test_queries_and_refused_controls_during_an_import_refuse_no_order` now has the default settings. With a `gap_timeout` of 200 ms, beside 6 to 12 busy processes, each in its own session, on three CPUs, 2 of 4 such updates refused orders before, and 0 of 4 after.
 Fetching in parts alone failed: a backup in an import serves one window for each poll, so the gateway's confirmation expired.
 
 Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
@@ -39,7 +39,7 @@ If the leader fails during an import, trading stops until its successor has fini
 Measured: 16 kills and limits at eight points of an update of 199,000 rows, through the admin node that uploads it, on four CPUs of a busy host. The last accepted
 order was sent at most 0.78 s after the control, which was confirmed after at most 3.1 s.
 
-The test of refusals, whose `gap_timeout` is 200 ms, still fails on a host with six or more runnable threads for each CPU. At twelve, commits took over 0.5 s, also after the import.
+With a `gap_timeout` of 200 ms, that test failed on a host with six runnable threads for each CPU. At twelve, commits took over 0.5 s, also after the import, which stops trading.
 
 Not built:
 

@@ -185,7 +185,6 @@ void Sequencer::apply_messages(Bytes& messages) {
       messages = messages.subspan(apply_trades(messages));
     } else {
       dispatch_message(command_peer_, consume_message(messages));
-      dispatch_sequence_ = state_.get_last_sequence();
     }
   }
   if (state_.are_sequences_exhausted() && !has_unfinished_command()) [[unlikely]] {

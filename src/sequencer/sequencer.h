@@ -36,10 +36,6 @@ class Sequencer final : public Service {
     return state_.get_state_size() + admin_.get_state_size();
   }
 
-  /// No event after it belongs to a request that can have been confirmed.
-  [[nodiscard]] Sequence get_finished_sequence() const {
-    return admin_.has_unfinished_request() ? dispatch_sequence_ : kMaxSequence;
-  }
   [[nodiscard]] const ExchangeState& get_state() const { return state_; }
   [[nodiscard]] const RequestLog& get_request_log() const { return admin_.get_request_log(); }
   [[nodiscard]] const LoginRecords& get_login_records() const {
@@ -91,10 +87,9 @@ class Sequencer final : public Service {
   DayClock day_clock_;
   NodeId command_peer_;
   EntryTime command_time_;
-  ByteBuffer deferred_buffer_;    // The messages of this command that follow an unfinished request.
-  Bytes deferred_messages_;       // The unread part of `deferred_buffer_`.
-  Sequence dispatch_sequence_{};  // The last one after the newest call of dispatch_message.
-  int usage_report_count_ = 0;    // In the current slice, which can span commands.
+  ByteBuffer deferred_buffer_;  // The messages of this command that follow an unfinished request.
+  Bytes deferred_messages_;     // The unread part of `deferred_buffer_`.
+  int usage_report_count_ = 0;  // In the current slice, which can span commands.
   /// The first `unpublished_count_` await the sink. There are none outside apply_trades.
   alignas(sizeof(StreamEvent)) std::array<StreamEvent, 128> reports_;
   std::size_t unpublished_count_ = 0;

@@ -57,8 +57,11 @@ void SequencerNode::on_flush(ClockReading now) {
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
   const std::uint64_t finished_index =
       replica.get_applied_index() - (has_unfinished_command() ? 1 : 0);
+  if (has_unfinished_command()) [[unlikely]] {
+    long_command_backlog_index_ = replica.get_log().get_commit_index();
+  }
   const LogProgress progress{finished_index, replica.get_leader_progress(now),
-                             sequencer_.get_finished_sequence()};
+                             finished_index < long_command_backlog_index_};
   answer_unapplied_clock_readings(finished_index);
   if (replica.is_blocked() != stream_server_->is_trading_blocked()) [[unlikely]] {
     stream_server_->set_trading_blocked(replica.is_blocked());

@@ -134,7 +134,7 @@ def test_no_urgent_control_needs_a_read_barrier(start_exchange):
 
 
 def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
-    cluster = start_exchange("gateway.gap_timeout=200ms")
+    cluster = start_exchange()
     desk = RiskDesk(cluster)
     viewer = desk.create_operator("vera", "viewer", "default")
     operator = create_firm_operator(desk)

@@ -14,7 +14,8 @@ namespace kestrel {
 struct LogProgress {
   std::uint64_t applied_index = 0;  // Excludes an unfinished command.
   LeaderProgress leader;
-  Sequence finished_sequence = kMaxSequence;  // Later events are of an unfinished request.
+  /// It has yet to finish a long command, or the entries that were committed meanwhile.
+  bool has_long_command = false;
 };
 
 /// Answers BarrierRequests. A backup can apply and confirm an entry before the leader knows that it

@@ -91,7 +91,7 @@ void StreamServer::on_poll(MonotonicTime now, StreamRole role, const LogProgress
     return;
   }
   role_ = role;
-  finished_sequence_ = progress.finished_sequence;
+  has_long_command_ = progress.has_long_command;
   poll_time_ = now;
   subscribers_.on_poll(now);
   publisher_.on_poll(now, role == StreamRole::kLeader, progress.leader.view);
@@ -163,18 +163,16 @@ void StreamServer::on_status_request(const Datagram& datagram, MonotonicTime now
   const StreamRole role = now - poll_time_ <= max_poll_interval_ ? role_ : StreamRole::kNone;
   const bool is_blocked =
       is_trading_blocked_ && source.role == Role::kGateway && role != StreamRole::kNone;
-  // A backup can be far ahead of the leader in an import. A gateway would hold its orders to fetch
-  // those events, although the import binds nobody until it has finished.
-  const Sequence max_sequence = role == StreamRole::kCurrentBackup && source.role == Role::kGateway
-                                    ? std::max(finished_sequence_, request->known_sequence)
-                                    : kMaxSequence;
+  // In a long command, a backup can be seconds behind a replica that has confirmed it, or as far
+  // ahead of the leader, whose stream would then seem to have a gap.
+  const bool is_end_unknown = has_long_command_ && source.role == Role::kGateway;
   const StatusReply reply{
       .request_time = request->request_time,
-      .last_sequence = std::min(get_last_sequence(), max_sequence),
+      .last_sequence = get_last_sequence(),
       .position = state_.get_position(std::min(request->applied_sequence, get_last_sequence())),
       .check = state_.check_position(request->position),
       .is_leader = !is_blocked && role == StreamRole::kLeader,
-      .is_current_backup = !is_blocked && role == StreamRole::kCurrentBackup,
+      .is_current_backup = !is_blocked && !is_end_unknown && role == StreamRole::kCurrentBackup,
       .is_trading_blocked = is_blocked};
   transport_.send(source, MessageKind::kStatusReply, to_bytes(reply), {});
 }

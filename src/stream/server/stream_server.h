@@ -93,8 +93,8 @@ class StreamServer {
   ReplayServer replay_server_;
   BarrierServer barrier_server_;
   LedgerBackup ledger_backup_;
-  Sequence released_sequence_{};  // The services and the current day need no event through this.
-  Sequence finished_sequence_ = kMaxSequence;  // See LogProgress.
+  Sequence released_sequence_{};   // The services and the current day need no event through this.
+  bool has_long_command_ = false;  // See LogProgress.
   StreamRole role_ = StreamRole::kNone;
   bool is_trading_blocked_ = false;
   MonotonicTime poll_time_;

@@ -54,6 +54,20 @@ TEST_P(CurrencyTest, StaysCurrentWhileOnlyBackupsReceiveItsRequests) {
   EXPECT_FALSE(run_until([&] { return !is_current(); }, 1s));
 }
 
+TEST_P(CurrencyTest, BackupInALongCommandConfirmsNoEnd) {
+  backup_role_ = StreamRole::kCurrentBackup;
+  should_drop_ = [&](const Packet& packet) {
+    return packet.source == make_sequencer_node(leader_index_);
+  };
+  run_for(1s);
+  ASSERT_TRUE(is_current());
+  log_progress_.has_long_command = true;
+  run_for(config_.stream.silence_timeout + 1ms);
+  EXPECT_FALSE(run_until([&] { return is_current(); }, 1s));
+  log_progress_.has_long_command = false;
+  EXPECT_TRUE(run_until([&] { return is_current(); }, 1s));
+}
+
 class FastBackupTest : public CurrencyTest {
  protected:
   static constexpr std::size_t kEventCount = 100'000;
@@ -81,7 +95,7 @@ class FastBackupTest : public CurrencyTest {
 };
 
 TEST_P(FastBackupTest, EventsOfItsUnfinishedRequestHoldNoOrder) {
-  log_progress_.finished_sequence = get_last_sequence();
+  log_progress_.has_long_command = true;
   EXPECT_FALSE(run_until([&] { return !is_current(); }, 3s));
 }
 
