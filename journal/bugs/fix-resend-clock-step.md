@@ -14,6 +14,7 @@ Fix: The adapter stores the highest offset of the client's clock on each day. If
 A login's first day has no such offset. There, a gateway reports how long the market was closed: after 120 s, the permitted skew, no order of yesterday has a time that follows the open.
 After a shorter or unknown close, the day's own highest offset applies, and a PossResend from the first 120 s must lie between the login's first Logon and its own SendingTime.
 A resend that fits those bounds has the same bytes and arrival time as one whose original was lost in today's session. Refusing it was built, and refused plain use in three cluster tests.
+A first version took the limit from a close of a few minutes for an offset that the clock once had, and so refused a slow clock's resends. A model tester found that; see `SlowClockIsNoStepAfterACloseOfAFewMinutes`.
 Two opposite steps between two messages leave no trace, so only refusing every resend would exclude them. For a step of the sequencer's clock while no replica runs, no clock in the cluster has the day's age.
 
 Test: `DayConfirmerTest.ResendOfYesterdayIsStaleAfterAStepOfTheClientsClock`. With PossDupFlag: `DuplicateOfYesterdayIsStaleAfterAClockStepWithinTheSession`.

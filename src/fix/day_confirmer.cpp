@@ -125,7 +125,7 @@ void DayConfirmer::update_offsets() {
 }
 
 std::optional<Duration> DayConfirmer::find_previous_day_offset() const {
-  if (offsets_.previous_day_milliseconds != ClientClockOffsets::kUnknown) {
+  if (has_previous_day()) {
     return std::min<Duration>(offsets_.previous_day_milliseconds * 1ms, kMaxClockSkew);
   }
   const Duration close_duration = tracker_->get_close_duration();
@@ -137,7 +137,7 @@ std::optional<Duration> DayConfirmer::find_previous_day_offset() const {
 bool DayConfirmer::may_precede_unseen_step(const Message& request) const {
   const WallTime start_time = get_day_start_time();
   if (get_field(request, Tag::kPossResend) != "Y" || start_time == WallTime{} ||
-      find_previous_day_offset()) {
+      has_previous_day()) {
     return false;
   }
   const WallTime time =
@@ -145,7 +145,8 @@ bool DayConfirmer::may_precede_unseen_step(const Message& request) const {
   const bool is_within_sessions =  // Either time may have whole seconds.
       time >= std::chrono::floor<std::chrono::seconds>(offsets_.first_sending_time) &&
       time < parse_timestamp(request.at(Tag::kSendingTime)) + 1s;
-  return !is_within_sessions && find_first_sending_time(request) <= start_time + kMaxClockSkew;
+  return !is_within_sessions && find_first_sending_time(request) <=
+                                    start_time + find_previous_day_offset().value_or(kMaxClockSkew);
 }
 
 // The client's clock may have stepped. The request lies between the previous day's offset and the
@@ -191,8 +192,11 @@ bool DayConfirmer::is_stale_resend(const Message& request, WallTime arrival_time
   const WallTime client_open_time{open_time.time_since_epoch() + client_clock_->max_offset};
   // After a backward step, the request may have the earlier clock's time. Whole seconds are no
   // step.
-  if (const Duration offset = find_previous_day_offset().value_or(offsets_.day_milliseconds * 1ms);
-      start_time + offset > client_open_time + 1s) {
+  Duration offset = find_previous_day_offset().value_or(Duration::max());
+  if (!has_previous_day()) {  // A long close gives only a limit, which the clock need not have had.
+    offset = std::min<Duration>(offset, offsets_.day_milliseconds * 1ms);
+  }
+  if (start_time + offset > client_open_time + 1s) {
     return find_first_sending_time(request) < start_time + offset;
   }
   return find_first_sending_time(request) <

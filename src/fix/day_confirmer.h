@@ -73,6 +73,9 @@ class DayConfirmer {
 
   void record_sending_time(WallTime time);
   void update_offsets();
+  [[nodiscard]] bool has_previous_day() const {
+    return offsets_.previous_day_milliseconds != ClientClockOffsets::kUnknown;
+  }
   /// Returns the highest offset from the adapter's wall clock that the client's clock showed on the
   /// login's previous day. Without one, a long close gives a value that serves as well: no
   /// request of an earlier day has a time after the day's start plus the result.

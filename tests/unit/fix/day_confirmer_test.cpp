@@ -231,6 +231,27 @@ TEST_F(DayConfirmerTest, AfterAShortCloseOnlyAResendFromTheLoginsSessionsIsOfIts
   EXPECT_EQ(find_resend_day(now_ + 1s), kStale);
 }
 
+TEST_F(DayConfirmerTest, SlowClockIsNoStepAfterACloseOfAFewMinutes) {
+  close_duration_ = kMaxClockSkew + 2s;
+  client_clock_offset_ = -30s;
+  advance_time(10s);
+  log_on(1);
+  finish_recovery();
+  const WallTime logon_time = now_ + client_clock_offset_;
+  advance_time(1s);
+  const auto find_resend_day = [&](Tag flag, Tag time_tag, WallTime time) {
+    const Message resend{{flag, "Y"},
+                         {Tag::kSendingTime, format_timestamp(now_ + client_clock_offset_)},
+                         {time_tag, format_timestamp(time)}};
+    confirmer_->on_message(resend);
+    return find_day(2, resend);
+  };
+  EXPECT_EQ(find_resend_day(Tag::kPossDupFlag, Tag::kOrigSendingTime, logon_time), 2);
+  EXPECT_EQ(find_resend_day(Tag::kPossResend, Tag::kTransactTime, logon_time), 2);
+  // A clock that was ahead had this time before the close.
+  EXPECT_EQ(find_resend_day(Tag::kPossResend, Tag::kTransactTime, logon_time - 1s), kStale);
+}
+
 TEST_F(DayConfirmerTest, LongCloseDatesAnOrderBehindTheLoginsFirstLogon) {
   close_duration_ = kMaxClockSkew;
   log_on(2);
