@@ -117,6 +117,28 @@ def test_drop_copy_keeps_the_order_id_of_an_ouch_order_that_fix_replaces(
             ] == [("replace", session_order_id)]
 
 
+@pytest.mark.parametrize("has_replace", [False, True])
+def test_rebuild_keeps_an_ouch_order_that_a_session_has_reduced(
+        cluster, fix_adapter, has_replace):  # noqa: F811
+    open_session(cluster).enter_order(10)
+    connection = log_on(fix_adapter)
+    order_id = connection.skip_to_message(ClOrdID="OUCH-1")["OrderID"]
+    requests = [make_replace("lower", "OUCH-1", OrderQty=8)]
+    requests += [make_replace("moved", "lower", OrderQty=8, Price=101)] if has_replace else []
+    for request in requests:
+        connection.send_message(request)
+        connection.expect_message(ExecType=5)
+    client_order_id = requests[-1]["ClOrdID"]
+    connection.log_out()
+    open_session(cluster, 2).execute_order(3, side="S")
+    rebuild_adapter(fix_adapter)
+    connection, reports = collect_recovery(fix_adapter)
+    assert [tuple(map(report.get, ["ExecType", "ClOrdID", "OrderID", "LeavesQty"]))
+            for report in reports] == [(kind, client_order_id, order_id, "5") for kind in "FI"]
+    connection.send_message(make_cancel("cancel", client_order_id))
+    connection.expect_message(ExecType=4, OrderID=order_id, CumQty=3)
+
+
 @pytest.mark.parametrize("request_type", ["replace", "reduction", "ouch_replace"])
 def test_rebuild_follows_an_order_that_another_client_changes(
         cluster, desk, fix_adapter, request_type):  # noqa: F811

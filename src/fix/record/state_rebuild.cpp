@@ -1,6 +1,7 @@
 #include "fix/record/state_rebuild.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <charconv>
 
 #include "fix/record/event_translator.h"
 #include "fix/reports.h"
@@ -110,6 +111,7 @@ class RebuiltAccount {
 using RebuiltLogins = std::map<std::string, std::map<AccountId, RebuiltAccount>>;
 
 /// Gives each event of one day to the login whose session has entered or last replaced its order.
+/// An order of no such session belongs to the first one that reduces or cancels it.
 class DayRebuild {
  public:
   DayRebuild(Database& database, std::uint32_t day_number, WallTime now, RebuiltLogins& logins)
@@ -120,6 +122,8 @@ class DayRebuild {
     if (event.type == Type::kCancelLabel) {
       if (Owner* const owner = find_owner(event, event.terms.order_id)) {
         owner->has_foreign_label = event.username != owner->account->get_store().get_username();
+      } else {
+        unowned_labels_[{event.account_id, event.terms.order_id}] = {event.username, event.label};
       }
     }
     if (!translation) {
@@ -131,6 +135,8 @@ class DayRebuild {
       owner = assign_owner(event, *translation);
     } else if (const Owner* const known = find_owner(event, translation->order.terms.order_id)) {
       owner = *known;
+    } else {
+      owner = import_order(event, *translation);
     }
     if (owner) {
       apply_translation(event, *owner, std::move(*translation));
@@ -142,7 +148,32 @@ class DayRebuild {
     RebuiltAccount* account = nullptr;
     std::uint64_t key = 0;
     bool has_foreign_label = false;  // The order's newest cancel or reduction is another login's.
+    bool is_imported = false;        // The record lacks the session's key, so `key` is new.
   };
+
+  RebuiltAccount& add_account(const std::string& username, AccountId account_id) {
+    auto& accounts = logins_[username];
+    return accounts.try_emplace(account_id, database_, username, now_, account_id, accounts.empty())
+        .first->second;
+  }
+
+  /// Returns an owner if `event` answers a session's labeled request for an order without one.
+  std::optional<Owner> import_order(const RecordedEvent& event,
+                                    EventTranslator::Translation& translation) {
+    const std::pair key{event.account_id, event.terms.order_id};
+    const auto entry = unowned_labels_.find(key);
+    if (entry == unowned_labels_.end() || !translation.report.contains(Tag::kOrigClOrdId) ||
+        translation.report.at(Tag::kClOrdId) != entry->second.second) {
+      return std::nullopt;
+    }
+    const std::string& username = entry->second.first;
+    RebuiltAccount& account = add_account(username, event.account_id);
+    translation.order.fix_order_id =
+        account.make_imported_order_id(event.terms.order_id, logins_[username].size() > 1);
+    return owners_[key] = {.account = &account,
+                           .key = account.get_store().create_order({}, {}).key,
+                           .is_imported = true};
+  }
 
   [[nodiscard]] Owner* find_owner(const RecordedEvent& event, OrderId order_id) {
     const auto entry = owners_.find(std::pair{event.account_id, order_id});
@@ -155,21 +186,18 @@ class DayRebuild {
     const auto key = parse_order_key(translation.order.ouch_client_order_id);
     std::optional<Owner> owner;
     if (const std::string& username = translation.username; key && !username.empty()) {
-      auto& accounts = logins_[username];
-      const bool is_first = accounts.empty();
-      RebuiltAccount& account =
-          accounts
-              .try_emplace(event.account_id, database_, username, now_, event.account_id, is_first)
-              .first->second;
+      RebuiltAccount& account = add_account(username, event.account_id);
       owner = {&account, *key};
       if (event.type == Type::kReplaced && !account.get_store().find_order(*key)) {
         translation.order.fix_order_id =
-            account.make_imported_order_id(event.original_order_id, accounts.size() > 1);
+            account.make_imported_order_id(event.original_order_id, logins_[username].size() > 1);
       }
     }
     if (const Owner* const previous = find_owner(event, event.original_order_id)) {
       if (!owner && key == previous->key) {  // The gateway has dropped the label.
         owner = *previous;
+      } else if (owner && previous->is_imported && owner->account == previous->account) {
+        owner = {.account = previous->account, .key = previous->key, .is_imported = true};
       } else if (!owner || owner->account != previous->account || owner->key != previous->key) {
         previous->account->close_replaced_order(previous->key);
       }
@@ -185,8 +213,13 @@ class DayRebuild {
                          EventTranslator::Translation translation) const {
     auto& [report, order, username] = translation;
     order.key = owner.key;
+    if (owner.is_imported) {
+      const std::string_view reference = event.order_reference;
+      std::from_chars(reference.begin(), reference.end(), order.imported_reference);
+    }
     if (const std::optional<Order> stored = owner.account->get_store().find_order(owner.key)) {
       order.fix_order_id = stored->fix_order_id;
+      order.imported_reference = std::max(order.imported_reference, stored->imported_reference);
       if (owner.has_foreign_label) {
         order.terms.client_order_id = stored->terms.client_order_id;
         report[Tag::kClOrdId] = stored->terms.client_order_id;
@@ -202,6 +235,8 @@ class DayRebuild {
   RebuiltLogins& logins_;
   EventTranslator translator_{database_, "", day_number_};
   boost::unordered_flat_map<std::pair<AccountId, OrderId>, Owner> owners_;
+  /// The username and text of the newest cancel label.
+  std::map<std::pair<AccountId, OrderId>, std::pair<std::string, std::string>> unowned_labels_;
 };
 
 Result<> rebuild_day(Database& database, RecordClient& client, std::uint32_t day_number,
