@@ -208,6 +208,27 @@ def test_engine_that_is_down_at_the_open_delays_no_other(cluster, desk, drop_cop
     copy.expect_message(ExecType=0, ClOrdID="later", OrderQty=8)
 
 
+@pytest.mark.xfail(reason="absent_drop_copy: an engine can trail by only one day", strict=True,
+                   raises=pytest.fail.Exception)
+def test_engine_that_is_down_delays_no_other_after_a_whole_days_absence(cluster, desk, drop_copy):
+    desk.apply_action("account set-engines 1 0")
+    desk.end_day()
+    desk.start_day()
+    copy = log_on(drop_copy, login="copy")
+    copy.log_out()
+    for _ in range(2):
+        desk.end_day()
+        desk.start_day()
+    kill_nodes(cluster.get_nodes("engine-1"))
+    open_session(cluster).enter_order(1, client_order_id="today")
+    copy = log_on(drop_copy, copy.next_number, login="copy")
+    copy.socket.settimeout(10)
+    try:
+        copy.expect_message(ClOrdID="today")
+    except TimeoutError:
+        pytest.fail("the report waits for the other engine")
+
+
 def test_reset_repeats_a_late_engines_previous_day_before_its_new_one(cluster, desk, drop_copy):
     desk.apply_action("account set-engines 1 0")
     desk.end_day()
