@@ -20,5 +20,5 @@ to log in, then so would a copy of the disk, for orders too; a key to decrypt th
 Test: `test_stop_waits_for_a_pending_cancel`, `test_pending_cancel_survives_a_crash_without_a_logon` and
 `test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login`. The second is an expected failure where `keyctl` is forbidden.
 
-Cost: During an outage, a stop takes up to 30 s, and other processes of the adapter's user can read those passwords, until 5 minutes after a crash. A cancel that was just written to a ready gateway
-of a connected client is not covered.
+Cost: During an outage, a stop takes up to 30 s, and other processes of the adapter's user can read those passwords, until 5 minutes after a crash. A connected client's cancel is not covered for the first
+100 ms after it was written to a ready gateway.

@@ -6,6 +6,7 @@ namespace kestrel::fix {
 namespace {
 
 constexpr Duration kEpochQueryInterval = 100ms;
+constexpr Duration kCancelTimeout = 100ms;
 
 }  // namespace
 
@@ -82,6 +83,24 @@ void AccountSession::observe_report(const ouch::Executed& report) {
   changed_order_ids_.push_back(report.order_id);
 }
 
+void AccountSession::update_overdue_cancels(MonotonicTime now) {
+  const auto is_pending = [&](OrderId order_id) {
+    const ClientOrder* const live_order = client_.get_orders(index_).find_order(order_id);
+    return live_order != nullptr && live_order->has_pending_reduction();
+  };
+  for (; !recent_cancels_.empty(); recent_cancels_.pop_front()) {
+    if (const auto [order_id, deadline] = recent_cancels_.front(); is_pending(order_id)) {
+      if (now < deadline) {
+        break;
+      }
+      overdue_cancel_ids_.insert(order_id);
+    }
+  }
+  while (has_overdue_cancel() && !is_pending(*overdue_cancel_ids_.begin())) {
+    overdue_cancel_ids_.erase(overdue_cancel_ids_.begin());
+  }
+}
+
 void AccountSession::on_poll() {
   const MonotonicTime now = context_.adapter.now.monotonic;
   // The tracker applies an earlier connection's filters only once every engine has answered.
@@ -91,6 +110,7 @@ void AccountSession::on_poll() {
     }
   }
   tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
+  update_overdue_cancels(now);
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance(index_).has_value();
   }
@@ -106,7 +126,9 @@ MonotonicTime AccountSession::get_poll_deadline() const {
   if (!tracker_.is_current()) {
     return context_.adapter.now.monotonic;
   }
-  return is_epoch_query_due_ && !is_market_closed_ ? epoch_query_time_ : MonotonicTime::max();
+  return std::min(
+      is_epoch_query_due_ && !is_market_closed_ ? epoch_query_time_ : MonotonicTime::max(),
+      recent_cancels_.empty() ? MonotonicTime::max() : recent_cancels_.front().second);
 }
 
 void AccountSession::label_order(OrderId order_id, const OrderTerms& terms) {
@@ -180,6 +202,7 @@ void AccountSession::send_cancel(const Order& order, Quantity open_quantity) {
     if (live_order == nullptr) {
       continue;
     }
+    recent_cancels_.emplace_back(terms->order_id, context_.adapter.now.monotonic + kCancelTimeout);
     if (order.has_pending_reduction()) {  // The stored order may lack executions.
       open_quantity = std::min(
           open_quantity,

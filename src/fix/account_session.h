@@ -46,6 +46,8 @@ class AccountSession final : OrderTracker::Output {
   /// which follow in slices, are the ones that survive a failure.
   OrderId submit_mass_cancel(const Message& filter, OrderId order_id);
 
+  /// Returns whether a cancel or reduction has been pending for kCancelTimeout, as of on_poll.
+  [[nodiscard]] bool has_overdue_cancel() const { return !overdue_cancel_ids_.empty(); }
   [[nodiscard]] std::uint8_t get_index() const { return index_; }
   [[nodiscard]] AccountId get_id() const { return id_; }
   [[nodiscard]] LoginStore& get_store() { return store_; }
@@ -54,6 +56,7 @@ class AccountSession final : OrderTracker::Output {
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
 
  private:
+  void update_overdue_cancels(MonotonicTime now);
   void label_restated_order(OrderId order_id);
   /// Gives the next Cancel of `order_id` the ClOrdID of the pending request of `order`, if any.
   void label_cancel(const Order& order, OrderId order_id);
@@ -77,6 +80,8 @@ class AccountSession final : OrderTracker::Output {
   std::vector<OrderId> changed_order_ids_;
   // By the reports of an unfinished recovery, which neither the library nor the store has applied.
   std::map<OrderId, Quantity> recovery_executed_quantities_;
+  std::deque<std::pair<OrderId, MonotonicTime>> recent_cancels_;  // With their deadlines.
+  std::set<OrderId> overdue_cancel_ids_;                          // The first one is still pending.
   MonotonicTime epoch_query_time_;   // The earliest for the next query.
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.

@@ -68,6 +68,9 @@ class AccountSet final : public ClientListener {
   }
   [[nodiscard]] std::size_t get_event_count() const;
   [[nodiscard]] bool has_pending_work() const;
+  [[nodiscard]] bool has_overdue_cancel() const {
+    return std::ranges::any_of(accounts_, &AccountSession::has_overdue_cancel);
+  }
   /// Returns whether a stored cancel or reduction waits for the recovery of its account.
   [[nodiscard]] bool has_unsent_cancels();
 

@@ -103,8 +103,11 @@ void Session::on_connection_end() {
 
 void Session::update_saved_login() {
   const AdapterContext& adapter = context_.adapter;
-  const bool is_needed = adapter.keyring && state_ != State::kClosed &&
-                         (has_connection_ended_ || !is_ready()) && has_pending_cancels();
+  const bool is_needed =
+      adapter.keyring && state_ != State::kClosed &&
+      (has_connection_ended_ || !is_ready()
+           ? has_pending_cancels()
+           : accounts_.has_overdue_cancel() && !accounts_.has_cancel_on_disconnect());
   if (!is_needed) {
     return delete_saved_login();
   }

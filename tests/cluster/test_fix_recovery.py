@@ -19,7 +19,7 @@ from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, 
                          sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
-from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
+from support.waiting import TIMEOUT_SECONDS, sleep_until, wait_for_value, wait_until
 
 
 def wait_for_empty_book(cluster):
@@ -432,6 +432,25 @@ def test_cancel_after_a_crash_applies_although_another_account_was_taken(fix_ada
     assert fix_adapter.stop_process(signal.SIGTERM) == 0  # Waits for the cancels that it pursues.
     assert open_session(cluster, 2).restated_orders == {}
     other_session.enter_order(1)
+
+
+def test_overdue_cancel_of_a_connected_client_survives_a_crash(fix_adapter):
+    if "kernel's keyring" in fix_adapter.log_path.read_text():
+        pytest.xfail("fix-stop-drops-cancels: without keyctl, the cancel waits for a logon")
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    cluster.set_fault_rules("engine-0", {"sources": ["gateway-0"], "drop": 1})
+    connection.send_message(make_cancel("b", "a"))
+    for delay_seconds in 0.1, 0:  # The second request follows the cancel's timeout.
+        connection.send_message(make_status_request("a"))
+        connection.expect_message(ExecType="I", OrdStatus=6)
+        sleep_until(time.monotonic() + delay_seconds)
+    fix_adapter.stop_process()
+    cluster.gateways[0].kill()
+    fix_adapter.start_process()
+    assert fix_adapter.stop_process(signal.SIGTERM) == 0  # Waits for the cancels that it pursues.
+    assert open_session(cluster, gateway_index=1).restated_orders == {}
 
 
 def test_cancel_after_a_crash_does_not_take_the_account_from_a_later_login(fix_adapter):
