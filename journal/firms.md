@@ -21,7 +21,7 @@ A balance can be set below its use, and the difference must not be granted again
 
 After an engine has applied the change, it accepts only orders that fit the new balance together with all earlier ones. So the use stays within
 the higher of that balance and the sum of the reports, although the engines report at different times. The sum can count a trade twice, as open
-at one engine and filled in the stream, so the old bound caps it.
+at one engine and filled in the stream, so the old bound caps it. It can also count an order twice, so a sum above the balance is [measured again](bugs/set_balance_retains_moved_order_twice.md).
 
 The result is a snapshot. Later cancels free nothing until the command is repeated, a withdrawal commits or the day starts. Following them
 would need a report for every release. It is a reference event, so queries, checkpoints and a new generation get it without further code.

@@ -67,6 +67,7 @@ enum class SectionTag : std::uint32_t {
   kUnfinishedWork = 173,      // Of an engine.
   kPositionChanges = 174,     // Of an engine.
   kExposureWatches = 179,     // Of an engine.
+  kUsageWatches = 159,        // Of the sequencer.
   kBreakChecks = 152,         // Of the sequencer.
   kUnfinishedCommands = 153,  // Of the sequencer.
   kUnpricedTrades = 154,      // Of the sequencer.
@@ -100,6 +101,7 @@ enum class SectionTag : std::uint32_t {
     case SectionTag::kUnfinishedWork:
     case SectionTag::kPositionChanges:
     case SectionTag::kExposureWatches:
+    case SectionTag::kUsageWatches:
     case SectionTag::kBreakChecks:
     case SectionTag::kUnfinishedCommands:
     case SectionTag::kUnpricedTrades:

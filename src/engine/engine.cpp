@@ -886,21 +886,23 @@ void Engine::break_trade(const BreakOrder& order) {
 void Engine::check_after_break(AccountId account_id, BreakCancel cancel) {
   using enum BreakCancel::Step;
   const AccountIndex index = get_account_index(account_id);
-  if (cancel.step == kStartWatch || cancel.step == kReportWatch) {
+  if (cancel.step >= kStartWatch) {
     const EngineAccount& account = accounts_.read_account(index);
     if (cancel.step == kStartWatch) {
-      exposure_watches_.start_watch(account, cancel.event_sequence, cancel.is_buy);
+      exposure_watches_.start_watch(account, cancel.event_sequence);
     }
-    const MoneyCounter counter =
-        exposure_watches_.get_lowest_counter(account, cancel.event_sequence);
-    return channels_.send_message(make_sequencer_node(),
-                                  UsageReport{.account_id = account_id,
-                                              .sequence = cancel.event_sequence,
-                                              .buy_counter = counter,
-                                              .sell_counter = counter});
+    const auto counters = exposure_watches_.get_lowest_counters(account, cancel.event_sequence);
+    channels_.send_message(make_sequencer_node(), UsageReport{.account_id = account_id,
+                                                              .sequence = cancel.event_sequence,
+                                                              .buy_counter = counters[1],
+                                                              .sell_counter = counters[0]});
+    if (cancel.step != kFinishWatch) {
+      return;
+    }
+    cancel.step = kKeep;
   }
   if (cancel.instrument_id == kNoInstrument &&
-      exposure_watches_.finish_watch(account_id, cancel.event_sequence)) {
+      exposure_watches_.finish_watch(account_id, cancel.event_sequence, cancel.is_buy)) {
     cancel.step = kKeep;
   }
   canceler_.cancel_after_break(index, cancel);

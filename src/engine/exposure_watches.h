@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -9,25 +10,28 @@
 
 namespace kestrel {
 
-/// Follows the side counters of the net accounts that a break may have put above their balances.
-/// The engines report at different times, but their lowest values in overlapping intervals add up
-/// to at most the exposure of one instant. It is empty before RuleVersion::kRelease041.
+/// Follows the side counters of the accounts that a break or a setting may have put above their
+/// balances. The engines report at different times, but their lowest values in overlapping
+/// intervals add up to at most the exposure of one instant. It is empty before
+/// RuleVersion::kRelease041.
 class ExposureWatches {
  public:
-  /// `sequence` is that of the account's kTradeBroken, which this engine has applied.
-  void start_watch(const EngineAccount& account, Sequence sequence, bool is_buy) {
-    watches_[{.account_id = account.account_id, .sequence = sequence}] = {
-        .lowest_counter = account.side_counters[is_buy], .is_buy = is_buy};
+  using Counters = std::array<MoneyCounter, 2>;  // For sells, and for buys.
+
+  /// `sequence` is that of the account's control, which this engine has applied.
+  void start_watch(const EngineAccount& account, Sequence sequence) {
+    watches_[{.account_id = account.account_id, .sequence = sequence}] = {account.side_counters};
   }
-  [[nodiscard]] MoneyCounter get_lowest_counter(const EngineAccount& account,
-                                                Sequence sequence) const {
+  [[nodiscard]] Counters get_lowest_counters(const EngineAccount& account,
+                                             Sequence sequence) const {
     return watches_.at({.account_id = account.account_id, .sequence = sequence})
-        .compute_lowest_counter(account);
+        .compute_lowest_counters(account);
   }
-  /// Returns whether an order has raised the side. Its gateway knew the break, so the side fitted.
-  bool finish_watch(AccountId account_id, Sequence sequence) {
+  /// Returns whether an order has raised the side. Its gateway knew the control, so the side
+  /// fitted.
+  bool finish_watch(AccountId account_id, Sequence sequence, bool is_buy) {
     const auto entry = watches_.extract({.account_id = account_id, .sequence = sequence});
-    return entry && entry.mapped().has_approval;
+    return entry && entry.mapped().has_approvals[is_buy];
   }
 
   // One of these precedes each increase of a counter.
@@ -52,14 +56,16 @@ class ExposureWatches {
   };
 
   struct Watch {
-    [[nodiscard]] MoneyCounter compute_lowest_counter(const EngineAccount& account) const {
-      const MoneyCounter counter = account.side_counters[is_buy];
-      return counter - lowest_counter < Money{} ? counter : lowest_counter;
+    [[nodiscard]] Counters compute_lowest_counters(const EngineAccount& account) const {
+      const auto is_lower = [](MoneyCounter left, MoneyCounter right) {
+        return left - right < Money{};
+      };
+      return {std::min(lowest_counters[0], account.side_counters[0], is_lower),
+              std::min(lowest_counters[1], account.side_counters[1], is_lower)};
     }
 
-    MoneyCounter lowest_counter;  // Until the newest increase.
-    Flag is_buy = false;
-    Flag has_approval = false;
+    Counters lowest_counters;  // Until the newest increase.
+    std::array<Flag, 2> has_approvals{};
     std::array<std::uint8_t, 6> padding{};
   };
 
@@ -68,8 +74,10 @@ class ExposureWatches {
     for (auto entry = watches_.lower_bound({account.account_id});
          entry != watches_.end() && entry->first.account_id == account.account_id; ++entry) {
       Watch& watch = entry->second;
-      watch.lowest_counter = watch.compute_lowest_counter(account);
-      watch.has_approval = watch.has_approval || is_buy_approved == bool{watch.is_buy};
+      watch.lowest_counters = watch.compute_lowest_counters(account);
+      if (is_buy_approved) {
+        watch.has_approvals[*is_buy_approved] = true;
+      }
     }
   }
 

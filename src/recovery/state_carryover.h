@@ -60,6 +60,7 @@ struct SectionCarryover {
     case kEngineSets:
     // It also starts without orders.
     case kBreakChecks:
+    case kUsageWatches:
     case kUnfinishedCommands:
     // A request without an outcome is repeated by its sender.
     case kPendingWithdrawals:

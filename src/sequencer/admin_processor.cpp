@@ -173,6 +173,23 @@ void AdminProcessor::on_break_report(const BreakReport& report) {
   commands_.extend_replies(order_sequence, request);
 }
 
+void AdminProcessor::on_usage_report(NodeId engine, const UsageReport& report) {
+  const auto engine_id = static_cast<EngineId>(engine.index);
+  RetainedCredits& credits = actions_.get_retained_credits();
+  // A net account's break has the engines' only watch of its event.
+  const bool is_first_measurement = credits.has_measurement(report) &&
+                                    !usage_watches_.has_watch(report.sequence) &&
+                                    !break_checks_.has_measurement(report.sequence);
+  if (usage_watches_.consume_report(engine_id, report, commands_)) {
+    return;
+  }
+  actions_.on_usage_report(engine, report);
+  break_checks_.on_usage_report(state_, engine_id, report, commands_);
+  if (is_first_measurement && !credits.has_measurement(report)) {
+    usage_watches_.on_measurement(state_, report, credits, commands_);
+  }
+}
+
 void AdminProcessor::on_channel_closed(NodeId peer) {
   if (const auto batch = batches_.find(peer); batch != batches_.end()) {
     batch->second.clear();
@@ -235,6 +252,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
   save_optional_section(checkpoint, SectionTag::kPendingBands, actions_.get_band_sequences());
   save_optional_section(checkpoint, SectionTag::kBreakChecks, break_checks_);
+  save_optional_section(checkpoint, SectionTag::kUsageWatches, usage_watches_);
   save_optional_section(checkpoint, SectionTag::kUnfinishedCommands,
                         commands_.get_unfinished_commands());
 }
@@ -255,6 +273,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kEngineSets, actions_.get_engine_sets());
   load_optional_section(checkpoint, SectionTag::kPendingBands, actions_.get_band_sequences());
   load_optional_section(checkpoint, SectionTag::kBreakChecks, break_checks_);
+  load_optional_section(checkpoint, SectionTag::kUsageWatches, usage_watches_);
   load_optional_section(checkpoint, SectionTag::kUnfinishedCommands,
                         commands_.get_unfinished_commands());
 }

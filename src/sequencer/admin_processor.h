@@ -16,6 +16,7 @@
 #include "sequencer/kill_audit_rows.h"
 #include "sequencer/request_log.h"
 #include "sequencer/trade_breaks.h"
+#include "sequencer/usage_watches.h"
 #include "wire/transfer_request.h"
 
 namespace kestrel {
@@ -45,10 +46,7 @@ class AdminProcessor {
   [[nodiscard]] EngineSets& get_engine_sets() { return actions_.get_engine_sets(); }
   [[nodiscard]] RetainedCredits& get_retained_credits() { return actions_.get_retained_credits(); }
   [[nodiscard]] BreakChecks& get_break_checks() { return break_checks_; }
-  void on_usage_report(NodeId engine, const UsageReport& report) {
-    actions_.on_usage_report(engine, report);
-    break_checks_.on_usage_report(state_, static_cast<EngineId>(engine.index), report, commands_);
-  }
+  void on_usage_report(NodeId engine, const UsageReport& report);
   void on_break_report(const BreakReport& report);
   void on_channel_closed(NodeId peer);
   void on_view_started(const ViewGap& gap) { action_times_.on_view_started(gap); }
@@ -147,6 +145,7 @@ class AdminProcessor {
   KillAuditRows kill_audit_rows_;
   TradeBreaks breaks_;
   BreakChecks break_checks_;
+  UsageWatches usage_watches_;
   std::map<NodeId, Batch> batches_;  // What each peer has sent of its next request.
   std::optional<ActiveRequest> active_;
   std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_{XXH3_createState(),

@@ -39,6 +39,9 @@ class BreakChecks {
   void on_usage_report(const ExchangeState& state, EngineId engine_id, const UsageReport& report,
                        EngineCommands& commands);
 
+  [[nodiscard]] bool has_measurement(Sequence sequence) const {
+    return measurements_.contains(sequence);
+  }
   /// No break is pending. Drops the counts that no break has followed.
   void start_day() {
     contexts_.clear();

@@ -48,6 +48,12 @@ void EngineCommands::add_unfinished_command(Sequence sequence, EngineMask engine
   }
 }
 
+bool EngineCommands::has_pending_reply(Sequence sequence) const {
+  return std::ranges::any_of(pending_replies_, [&](const PendingReply& pending) {
+    return pending.reply.sequence == sequence;
+  });
+}
+
 void EngineCommands::on_command_finished(NodeId engine, Sequence sequence) {
   const EngineMask mask = make_engine_mask(static_cast<EngineId>(engine.index));
   const auto command = std::ranges::find_if(unfinished_.commands, [&](const auto& candidate) {

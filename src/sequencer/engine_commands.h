@@ -45,6 +45,7 @@ class EngineCommands {
   /// Makes the reply for the command of `sequence` also wait for a kFinished of each of `engines`.
   /// Some engine has yet to confirm that command.
   void add_unfinished_command(Sequence sequence, EngineMask engines);
+  [[nodiscard]] bool has_pending_reply(Sequence sequence) const;
   /// Does not reply either.
   void on_command_finished(NodeId engine, Sequence sequence);
   /// Sends the replies that the last confirmation of `engine` has changed.

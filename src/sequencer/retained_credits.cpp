@@ -72,10 +72,10 @@ void RetainedCredits::measure_break(const ExchangeState& state, const StreamEven
 
 void RetainedCredits::on_usage_report(ExchangeState& state, EngineId engine_id,
                                       const UsageReport& report) {
-  const auto entry = measurements_.find(report.account_id);
-  if (entry == measurements_.end() || entry->second.sequence != report.sequence) {
+  if (!has_measurement(report)) {
     return;
   }
+  const auto entry = measurements_.find(report.account_id);
   Measurement& measurement = entry->second;
   measurement.open_amount += report.get_open_amount();
   measurement.buy_counter += report.buy_counter;

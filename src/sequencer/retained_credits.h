@@ -26,6 +26,19 @@ class RetainedCredits {
   static void retain_break_value(ExchangeState& state, const StreamEvent& event);
   void measure_break(const ExchangeState& state, const StreamEvent& event, EngineMask engines);
   void on_usage_report(ExchangeState& state, EngineId engine_id, const UsageReport& report);
+  /// Returns whether `report` belongs to its account's measurement.
+  [[nodiscard]] bool has_measurement(const UsageReport& report) const {
+    const auto entry = measurements_.find(report.account_id);
+    return entry != measurements_.end() && entry->second.sequence == report.sequence;
+  }
+  /// `report` has completed a measurement, whose result the next reports of `engines` can lower.
+  void repeat_measurement(const ExchangeState& state, const UsageReport& report,
+                          EngineMask engines) {
+    measurements_[report.account_id] = {
+        .sequence = report.sequence,
+        .awaited_engines = engines,
+        .max_use = state.get_risk_settings().get_retained_credit(report.account_id)};
+  }
   /// `trades` follow in the engine's channel, and are in the ledgers. Those after its usage report
   /// are excluded from the measurement, whose open amount has their orders.
   void exclude_trades(const ExchangeState& state, EngineId engine_id, Bytes trades);

@@ -56,9 +56,11 @@ struct BreakCancel {
     // These end the check. The engine answers with CommandProgress::kFinished.
     kCancel,  // Cancels the side if its open quantity exceeds `max_quantity`; see ExposureWatches.
     kKeep,
-    // Of a net account. The engine answers with a UsageReport for `event_sequence`.
+    // The engine answers these with a UsageReport for `event_sequence`, which has the account's
+    // lowest counters since kStartWatch.
     kStartWatch,
-    kReportWatch,  // The report has the side's lowest counter since kStartWatch.
+    kReportWatch,
+    kFinishWatch,  // Is kReportWatch and then kKeep. UsageWatches sends it for other events.
   };
 
   InstrumentId instrument_id = kNoInstrument;  // kNoInstrument selects all, for a net account.

@@ -10,6 +10,7 @@ from decimal import Decimal
 import pytest
 
 from kestrel_client import Client, Executed, SessionConfig, TradingStatus
+from kestrel_client.messages import Canceled, CancelOrder
 from support.recovery import expect_failure, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, get_credentials, open_session
@@ -180,7 +181,25 @@ def test_lowered_balance_retains_a_filled_order_once(cluster, desk):
     assert desk.fetch_json("account show 1")["credit"] == "5000.0000"
 
 
-@mark_open_bug("superseded-in-doubt: a generation starts without the issue times")
+@pytest.mark.parametrize("mode", ["gross", "net"])
+def test_lowered_balance_retains_nothing_for_an_order_that_moves_between_engines(cluster, desk,
+                                                                                 mode):
+    desk.apply_action("account set-mode 1", mode)
+    session = open_session(cluster)
+    order_id = session.enter_order(60)
+    cluster.set_fault_rules("engine-1", {"sources": ["sequencer"], "drop": 1})
+    command = "account set-balance 1 10000 --request-id lower"
+    wait_until(lambda: "not yet confirmed by engine-1" in desk.run_command(
+        command + " --timeout 1", expected_exit_code=2).stderr, "engine 0's report")
+    session.send_requests(CancelOrder(order_id, 0))
+    session.expect_report(Canceled, order_id=order_id)
+    session.enter_order(60, symbol=SYMBOLS[1])
+    cluster.set_fault_rules("engine-1")
+    desk.run_command(command)
+    assert desk.fetch_json("account show 1")["credit"] == "10000.0000"
+
+
+@mark_open_bug("superseded-in-doubt: no generation can show that it has lost nothing")
 def test_action_without_a_later_one_is_not_superseded(cluster, desk):
     values = {"username": "U00001", "enabled": True,
               "issue_time": desk.fetch_json("action time")["issue_time"]}
