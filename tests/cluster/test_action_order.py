@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -80,6 +81,21 @@ def test_command_that_waits_for_an_admin_node_does_not_undo_a_later_kill(cluster
         cluster.start_nodes()
         assert json.loads(command.communicate()[0]).get("code") == "superseded"
     assert desk.fetch_json("account show 1")["killed"]
+
+
+def test_delayed_action_does_not_undo_a_later_one_that_a_new_generation_has_lost(cluster, desk):
+    desk.run_command("account kill 1")
+    issue_time = desk.fetch_json("action time")["issue_time"]
+    cluster.run_command("down")
+    directory, copy = cluster.directory / "data", cluster.directory.with_name("data-copy")
+    shutil.copytree(directory, copy)
+    cluster.start_nodes()
+    desk.run_command("account kill 1")
+    cluster.run_command("down")
+    shutil.rmtree(directory)
+    copy.rename(directory)  # No file shows that the cluster has run since the copy.
+    start_new_generation(cluster)
+    desk.expect_refusal("superseded", "account reinstate 1 --issue-time", issue_time)
 
 
 def test_request_that_an_isolated_admin_node_holds_does_not_undo_a_later_kill(cluster, desk):
