@@ -147,6 +147,28 @@ def test_silent_engine_hides_no_account_that_is_near_its_limit(cluster, desk):
     assert desk.fetch_json("firm show default")["account_warning_count"] == 1
 
 
+def stop_owner_and_other_engine(cluster, desk):
+    """Account 7 uses its whole balance at engine 1, which is its only engine."""
+    desk.apply_action("account set-balance 7 1000")
+    desk.apply_action("account set-engines 7 1")
+    open_session(cluster, 7).enter_order(10, symbol=SYMBOLS[1])
+    for node in [cluster.gateways[0], *cluster.get_nodes("engine-0")]:
+        node.pause()
+
+
+def test_silent_engine_hides_no_account_without_an_owner_that_is_near_its_limit(cluster, desk):
+    stop_owner_and_other_engine(cluster, desk)
+    [account] = desk.fetch_json("account top --limit 1")["accounts"]
+    assert (account["account_id"], account["warning"]) == (7, True)
+    assert desk.fetch_json("firm show default")["account_warning_count"] == 1
+
+
+@mark_open_bug("top_omits_disconnected_account: no admin node has a removed engine's counters")
+def test_engine_outside_its_set_hides_no_reservation_of_an_account_without_an_owner(cluster, desk):
+    stop_owner_and_other_engine(cluster, desk)
+    fail_unless_equal(desk.fetch_json("account show 7")["reserved"], "1000.0000")
+
+
 def test_depth_has_no_order_after_its_confirmed_cancel(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)

@@ -44,8 +44,7 @@ void AccountUsage::revert_to_ledger() {
 
 namespace {
 
-std::optional<std::map<AccountId, EngineTotals>> fetch_totals(Call& call,
-                                                              std::span<const AccountId> ids) {
+EngineSums fetch_totals(Call& call, std::span<const AccountId> ids) {
   // A node that has not restarted since an engine was added cannot ask it.
   const std::size_t engine_count = call.get_cluster().get_initial_deployment().cluster.engine_count;
   bool has_all_engines = false;
@@ -53,7 +52,7 @@ std::optional<std::map<AccountId, EngineTotals>> fetch_totals(Call& call,
     has_all_engines = data.get_market_state().engine_count <= engine_count;
   });
   return sequence && has_all_engines ? call.get_reader().fetch_engine_totals(ids, engine_count)
-                                     : std::nullopt;
+                                     : EngineSums{};
 }
 
 // As at a gateway, a trade that the ledger lacks still counts as reserved.
@@ -65,6 +64,14 @@ void add_total(AccountUsage& account, const AccountLedger& ledger, const EngineT
     account.buy_exposure = total.buy_counter - ledger.carried_position;
     account.sell_exposure = total.sell_counter - MoneyCounter{-ledger.carried_position.units};
   }
+}
+
+/// `total` lacks some engines. The executions cancel out in the sum of both counters, which leaves
+/// the open orders. A net account's position is unknown, but its higher side has half of them.
+Money compute_min_use(const AccountLedger& ledger, const EngineTotals& total) {
+  const Money open_amount = total.buy_counter - MoneyCounter{-total.sell_counter.units};
+  return ledger.is_net() ? Money{open_amount.units / 2}
+                         : add_saturating(ledger.filled, open_amount);
 }
 
 bool is_within_balance(const AccountUsage& account) {
@@ -88,15 +95,15 @@ void confirm_total(Call& call, AccountUsage& account) {
          is_within_balance(account))) {
       return;
     }
-    const auto totals = fetch_totals(call, {&account_id, 1});
-    if (!totals) {
+    const EngineSums sums = fetch_totals(call, {&account_id, 1});
+    if (!sums.is_complete) {
       break;
     }
     ledger = later->ledger;
     account.balance = ledger.balance;
     account.filled = ledger.filled;
     account.view_sequence = later->sequence;
-    add_total(account, ledger, totals->at(account_id));
+    add_total(account, ledger, sums.totals.at(account_id));
   }
   account.reserved.reset();
   account.open_order_count.reset();
@@ -191,10 +198,17 @@ void add_engine_totals(Call& call, std::span<AccountUsage> accounts) {
       account_ids.push_back(account.ledger->account_id);
     }
   }
-  const auto totals = fetch_totals(call, account_ids);
+  const EngineSums sums = fetch_totals(call, account_ids);
   for (AccountUsage& account : accounts) {
-    if (totals && !account.reserved) {
-      add_total(account, *account.ledger, totals->at(account.ledger->account_id));
+    const auto entry = sums.totals.find(account.ledger->account_id);
+    if (account.reserved || entry == sums.totals.end()) {
+      continue;
+    }
+    if (!sums.is_complete) {
+      account.unconfirmed_use =
+          account.unconfirmed_use.value_or(compute_min_use(*account.ledger, entry->second));
+    } else {
+      add_total(account, *account.ledger, entry->second);
       // A list can have a million rows, so it confirms only those that are impossible.
       if (accounts.size() == 1 || !is_within_balance(account)) {
         confirm_total(call, account);

@@ -26,7 +26,8 @@ struct AccountUsage {
   /// By how much the day's fills exceed `filled`, which saturates. See fetch_excess_filled.
   std::optional<MoneySum> excess_filled = 0;
 
-  /// What the owner enforces, if its view may lack a silent engine's cancels.
+  /// What the owner enforces, if its view may lack a silent engine's cancels. Without a view, it is
+  /// a lower bound from the engines that answer.
   std::optional<Money> unconfirmed_use;
 
   /// Returns the higher exposure. Without `reserved`, it serves only to rank and to warn: it is

@@ -333,24 +333,24 @@ GatewayLag ClusterReader::fetch_gateway_lag(std::span<const GatewayId> gateway_i
 }
 
 // Totals that are equal in two consecutive reads held between them.
-std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_totals(
-    std::span<const AccountId> account_ids, std::size_t engine_count) {
+EngineSums ClusterReader::fetch_engine_totals(std::span<const AccountId> account_ids,
+                                              std::size_t engine_count) {
   constexpr int kMaxRepeatCount = 8;
   auto totals = sum_engine_rows(account_ids, engine_count);
   if (account_ids.size() != 1) {
     return totals;
   }
-  for (int count = 0; totals && count < kMaxRepeatCount; ++count) {
+  for (int count = 0; totals.is_complete && count < kMaxRepeatCount; ++count) {
     const auto previous_totals = std::exchange(totals, sum_engine_rows(account_ids, engine_count));
     if (totals == previous_totals) {
       return totals;
     }
   }
-  return std::nullopt;
+  return totals.is_complete ? EngineSums{} : totals;
 }
 
-std::optional<std::map<AccountId, EngineTotals>> ClusterReader::sum_engine_rows(
-    std::span<const AccountId> account_ids, std::size_t engine_count) {
+EngineSums ClusterReader::sum_engine_rows(std::span<const AccountId> account_ids,
+                                          std::size_t engine_count) {
   std::map<NodeId, std::span<const AccountId>> ids_by_node;
   for (std::size_t index = 0; index < engine_count; ++index) {
     ids_by_node.emplace(make_engine_node(static_cast<EngineId>(index)), account_ids);
@@ -372,10 +372,8 @@ std::optional<std::map<AccountId, EngineTotals>> ClusterReader::sum_engine_rows(
     }
     return true;
   };
-  if (!fetch_exposure_pages(ids_by_node, add_rows).empty()) {
-    return std::nullopt;
-  }
-  return totals;
+  const bool is_complete = fetch_exposure_pages(ids_by_node, add_rows).empty();
+  return {std::move(totals), is_complete};
 }
 
 std::vector<NodeId> ClusterReader::fetch_exposure_pages(

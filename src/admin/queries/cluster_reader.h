@@ -50,6 +50,13 @@ struct EngineTotals {
   bool operator==(const EngineTotals&) const = default;
 };
 
+struct EngineSums {
+  std::map<AccountId, EngineTotals> totals;
+  bool is_complete = false;  // Otherwise `totals` lacks the rows of some engine.
+
+  bool operator==(const EngineSums&) const = default;
+};
+
 /// Covers the output that an engine had committed before a read began.
 struct EngineProgress {
   FeedPosition feed_position;
@@ -96,10 +103,10 @@ class ClusterReader {
   /// Requires rule version 4.
   [[nodiscard]] GatewayLag fetch_gateway_lag(std::span<const GatewayId> gateway_ids);
 
-  /// Asks the first `engine_count` engines. Returns std::nullopt unless each supplies current rows.
-  /// The totals of a single account are those of one instant.
-  [[nodiscard]] std::optional<std::map<AccountId, EngineTotals>> fetch_engine_totals(
-      std::span<const AccountId> account_ids, std::size_t engine_count);
+  /// Asks the first `engine_count` engines. The complete
+  /// totals of a single account are those of one instant.
+  [[nodiscard]] EngineSums fetch_engine_totals(std::span<const AccountId> account_ids,
+                                               std::size_t engine_count);
 
   /// Visits the stream's events in `range`, oldest first.
   [[nodiscard]] ApiResult<> visit_range(SequenceRange range,
@@ -126,8 +133,7 @@ class ClusterReader {
 
  private:
   /// Each engine answers at its own time.
-  std::optional<std::map<AccountId, EngineTotals>> sum_engine_rows(
-      std::span<const AccountId> account_ids, std::size_t engine_count);
+  EngineSums sum_engine_rows(std::span<const AccountId> account_ids, std::size_t engine_count);
   ApiResult<LedgerCopy> fetch_shard_ledgers(std::uint32_t shard, Sequence min_sequence,
                                             bool accepts_stored_copy);
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
