@@ -355,6 +355,10 @@ void AdminProcessor::apply_part(std::size_t index) {
   if (event->type == EventType::kWithdrawal) {
     return begin_withdrawal(*event);
   }
+  if (event->type == EventType::kPositionLimitSet &&
+      break_checks_.must_follow_break(event->get_body<PositionLimit>())) {
+    return refuse_active_request(kUnavailable);
+  }
   if (event->type == EventType::kBreakOrdered) {
     return begin_break(*event);
   }
@@ -722,7 +726,7 @@ void AdminProcessor::begin_break(const StreamEvent& event) {
   }
   CompletedRequest& outcome = active_->outcome;
   outcome.request_date = request_log_.select_storage_date(outcome, get_date(active_->time.wall));
-  break_checks_.prepare_checks(order, context, commands_);
+  break_checks_.prepare_checks(state_, order, context, commands_);
   actions_.commit_event(outcome, event);
   if (has_break_context()) {
     actions_.link_broken_trade(order, context);

@@ -71,19 +71,30 @@ bool BreakChecks::has_positions(const ExchangeState& state, const BreakOrder& or
   });
 }
 
-void BreakChecks::prepare_checks(const BreakOrder& order, const BreakContext& context,
-                                 EngineCommands& commands) {
-  if (!has_counts(order, context)) {
-    return;
+void BreakChecks::prepare_checks(const ExchangeState& state, const BreakOrder& order,
+                                 const BreakContext& context, EngineCommands& commands) {
+  const bool is_counted = has_counts(order, context);
+  if (is_counted) {
+    contexts_[order.match_number] = context;
   }
-  contexts_[order.match_number] = context;
   for (const bool is_buyer : {true, false}) {
-    if (get_read_position(context, is_buyer) != BreakContext::kUnreadPosition) {
-      commands.repeat_event(make_event(EventType::kBreakOrdered, kNoAccount,
-                                       make_position_key(order, get_account_id(order, is_buyer))),
+    const auto key = make_position_key(order, get_account_id(order, is_buyer));
+    if (is_counted && get_read_position(context, is_buyer) != BreakContext::kUnreadPosition) {
+      commands.repeat_event(make_event(EventType::kBreakOrdered, kNoAccount, key),
                             make_engine_mask(get_engine_id(order.match_number)));
+    } else if (may_exceed_limits(state, order)) {
+      unread_sides_[key] = is_buyer;
     }
   }
+}
+
+bool BreakChecks::must_follow_break(const PositionLimit& limit) const {
+  return std::ranges::any_of(unread_sides_, [&](const auto& entry) {
+    const auto& [key, is_buyer] = entry;
+    return key.account_id == limit.account_id &&
+           (limit.instrument_id == kNoInstrument || limit.instrument_id == key.instrument_id) &&
+           (is_buyer ? limit.max_short : limit.max_long) != PositionLimit::kUnlimited;
+  });
 }
 
 void BreakChecks::add_trades(Bytes trades) {
@@ -95,7 +106,6 @@ void BreakChecks::add_trades(Bytes trades) {
   }
 }
 
-// A limit that was set after the break's order has no position, and counts as set after the break.
 void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& order,
                                std::span<const StreamEvent, 2> events, EngineMask engines,
                                EngineCommands& commands) {
@@ -111,8 +121,9 @@ void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& ord
       measurements_[event.sequence] = {
           .cancel = cancel, .engines = engines, .awaited_engines = engines};
     }
-    const std::int64_t change =
-        position_changes_.finish_count(make_position_key(order, event.account_id));
+    const auto key = make_position_key(order, event.account_id);
+    unread_sides_.erase(key);
+    const std::int64_t change = position_changes_.finish_count(key);
     const std::int64_t read_position = get_read_position(context, is_buyer);
     if (read_position == BreakContext::kUnreadPosition) {
       continue;

@@ -28,8 +28,11 @@ class BreakChecks {
   [[nodiscard]] bool has_positions(const ExchangeState& state, const BreakOrder& order,
                                    const BreakContext& context) const;
   /// The kBreakOrdered of `order` is the next command of its engine.
-  void prepare_checks(const BreakOrder& order, const BreakContext& context,
-                      EngineCommands& commands);
+  void prepare_checks(const ExchangeState& state, const BreakOrder& order,
+                      const BreakContext& context, EngineCommands& commands);
+  /// Returns whether `limit` would bound a position that a pending break changes and cannot check.
+  /// A gateway would apply that limit to the position before the break.
+  [[nodiscard]] bool must_follow_break(const PositionLimit& limit) const;
   /// `trades` are consecutive Trade messages, which have been sequenced.
   void add_trades(Bytes trades);
   /// `events` are the kTradeBroken events of `order`, and are forwarded to `engines`.
@@ -48,12 +51,14 @@ class BreakChecks {
     position_changes_ = {};
   }
 
-  [[nodiscard]] bool is_empty() const { return contexts_.empty() && measurements_.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return contexts_.empty() && unread_sides_.empty() && measurements_.empty();
+  }
   void save_state(CheckpointWriter& checkpoint) const {
-    save_fields(checkpoint, contexts_, position_changes_, measurements_);
+    save_fields(checkpoint, contexts_, position_changes_, unread_sides_, measurements_);
   }
   void load_state(Bytes& checkpoint) {
-    load_fields(checkpoint, contexts_, position_changes_, measurements_);
+    load_fields(checkpoint, contexts_, position_changes_, unread_sides_, measurements_);
   }
 
  private:
@@ -70,6 +75,8 @@ class BreakChecks {
   /// Of the matches in `position_changes_`. It has the positions once the break is ordered.
   std::map<MatchNumber, BreakContext> contexts_;
   PositionChanges position_changes_;
+  /// The pending breaks' accounts that have no position, each with whether it is the buyer.
+  std::map<PositionChanges::Key, Flag> unread_sides_;
   std::map<Sequence, Measurement> measurements_;  // By kTradeBroken event.
 };
 

@@ -6,6 +6,7 @@ import pytest
 
 from kestrel_client import BrokenTrade, Executed
 from kestrel_client.messages import Canceled, CancelOrder
+from kestrel_client.values import RejectReason
 from support.cluster import kill_nodes
 from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
@@ -166,6 +167,18 @@ def test_position_limit_that_is_set_during_a_break_cancels_nothing(trader):
                             expected_exit_code=2)
     trader.finish_break()
     assert trader.list_quantities() == [1]
+
+
+def test_position_limit_does_not_apply_to_the_position_before_a_pending_break(trader):
+    trader.desk.apply_action("account set-position-limit 1 --max-long 99 --symbol", SYMBOLS[1])
+    trader.interrupt_break(trader.execute_match("B", 10))
+    command = f"account set-position-limit 1 --max-short 0 --symbol {SYMBOLS[0]}"
+    trader.desk.run_command(f"{command} --timeout=1", expected_exit_code=2)
+    assert len(trader.desk.fetch_json("account show 1")["position_limits"]) == 1
+    trader.finish_break()
+    trader.desk.apply_action(command)
+    trader.session.expect_report(BrokenTrade)
+    trader.session.expect_order_reject(RejectReason.POSITION_LIMIT, side="S")
 
 
 @pytest.mark.parametrize("history", ["activation", "generation"])
