@@ -102,6 +102,24 @@ def test_down_after_a_crash_blocks_no_group_while_a_site_is_down(hosts, is_peer_
         load.wait_for_trades()
 
 
+def test_repeated_down_keeps_a_crashed_replicas_marker_while_no_peer_answers(hosts):
+    replica, = list_site_nodes(hosts, "east", "sequencer")
+    peer, = list_site_nodes(hosts, "west", "sequencer")
+    host_name = get_host_name(hosts, replica)
+    peer_process = Cluster(hosts.directories[get_host_name(hosts, peer)]).nodes[peer.name]
+    with BackgroundLoad(hosts.cluster) as load:
+        load.wait_for_trades()
+        hosts.cut_power("north")
+        load.wait_for_trades()
+        Cluster(hosts.directories[host_name]).nodes[replica.name].kill()
+        peer_process.pause()
+        errors = [hosts.run_command(host_name, "down").stderr for _ in range(2)]
+        peer_process.resume()
+        hosts.run_command(host_name, "up", "--timeout", 0)
+        load.wait_for_trades()
+    assert all(f"kept the marker of {replica.name}" in error for error in errors)
+
+
 def test_rebooted_survivor_is_blocked_until_the_site_returns(hosts):
     with BackgroundLoad(hosts.cluster) as load:
         reboot_survivor(hosts, load)

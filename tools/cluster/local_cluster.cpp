@@ -101,14 +101,15 @@ Result<> LocalCluster::stop_all() const {
   std::vector<NodeId> gateways = node_ids;
   std::erase_if(gateways, [](NodeId node_id) { return node_id.role != Role::kGateway; });
   KESTREL_RETURN_IF_ERROR(stop_gateways(gateways));
-  std::vector<NodeId> crashed_replicas = local_nodes_;
-  std::erase_if(crashed_replicas, [this](NodeId node_id) {
+  std::vector<NodeId> ended_replicas = local_nodes_;
+  std::erase_if(ended_replicas, [this](NodeId node_id) {
     const auto process = find_process(node_id);
+    const MarkerStatus status = read_marker_status(*deployment_.find_node(node_id));
     return (process && !process->is_exiting()) ||
-           read_marker_status(*deployment_.find_node(node_id)) != MarkerStatus::kUnstored;
+           (status != MarkerStatus::kUnstored && status != MarkerStatus::kStored);
   });
   const auto restart_result = restart_crashed_replicas();
-  const auto kept_replicas = wait_for_witnesses(std::move(crashed_replicas));
+  const auto kept_replicas = wait_for_witnesses(std::move(ended_replicas));
   KESTREL_RETURN_IF_ERROR(end_processes(node_ids, SIGTERM));
   if (const auto result = restart_result.and_then([this] { return check_clean_stops(); });
       !result) {
@@ -116,6 +117,12 @@ Result<> LocalCluster::stop_all() const {
         "all nodes are stopped, but the markers were kept (--force removes them) because a "
         "replica could not record a clean stop: {}",
         result.error().message);
+  }
+  for (const NodeId replica : kept_replicas) {
+    fmt::print(stderr,
+               "warning: kept the marker of {} (--force removes it), because a peer does not "
+               "answer; after a reboot, it may need both peers\n",
+               format_node_name(replica));
   }
   return remove_shared_memory(/*keeps_unstored_data=*/true, kept_replicas);
 }
@@ -353,26 +360,32 @@ Result<> LocalCluster::restart_crashed_replicas() const {
   return {};
 }
 
-/// Without its marker, a replica needs a witness to continue with its only running peer, and a new
-/// process has none at first. Returns those of `replicas` that need one and still have none.
+/// Without its marker, a replica needs both peers or a witness, and a new process has no witness at
+/// first. Returns those of `replicas` that have a silent peer on another host and report no
+/// witness.
 std::vector<NodeId> LocalCluster::wait_for_witnesses(std::vector<NodeId> replicas) const {
   if (replicas.empty()) {
     return {};
   }
-  std::vector<NodeStatus> running_nodes = fetch_statuses();
-  std::erase_if(running_nodes, [this](const NodeStatus& node) {
-    return !node.pid || is_local_node(node.node_id);
-  });
+  const std::vector<NodeStatus> statuses = fetch_statuses();
+  const auto count_remote_peers = [&](NodeId replica, bool is_running) {
+    return std::ranges::count_if(statuses, [&](const NodeStatus& node) {
+      return get_replica(node.node_id, 0) == get_replica(replica, 0) &&
+             !is_local_node(node.node_id) && node.pid.has_value() == is_running;
+    });
+  };
   std::erase_if(replicas, [&](NodeId replica) {
-    return std::ranges::count_if(running_nodes, [&](const NodeStatus& node) {
-             return get_replica(node.node_id, 0) == get_replica(replica, 0);
-           }) != 1;
+    return count_remote_peers(replica, /*is_running=*/false) == 0;
+  });
+  std::vector<NodeId> waiting_replicas = replicas;
+  std::erase_if(waiting_replicas, [&](NodeId replica) {
+    return !find_pid(replica) || count_remote_peers(replica, /*is_running=*/true) == 0;
   });
   const auto has_witness = [](const NodeStatus& status) {
     const auto gauge = status.metrics.find("replication_has_witness");
     return gauge != status.metrics.end() && gauge->second != 0;
   };
-  std::ignore = wait_for_nodes(replicas, kWitnessTimeout, has_witness);
+  std::ignore = wait_for_nodes(waiting_replicas, kWitnessTimeout, has_witness);
   std::erase_if(replicas, [&](NodeId replica) { return has_witness(fetch_status(replica)); });
   return replicas;
 }

@@ -40,7 +40,7 @@ class LocalCluster {
   [[nodiscard]] Result<> wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const;
   /// Stops the local nodes cleanly and removes the cluster's shared-memory files. Fails, and keeps
   /// those files, if a replica still needs its marker. A foreign marker is kept without a failure,
-  /// and so is that of a crashed replica which needs a witness and finds none.
+  /// and so is that of a replica which had already ended, has a silent peer and finds no witness.
   [[nodiscard]] Result<> stop_all() const;
   /// As stop_all, but with SIGKILL. Replicas treat the next start as one after a power loss.
   [[nodiscard]] Result<> kill_all() const;
