@@ -356,7 +356,8 @@ void AdminProcessor::apply_part(std::size_t index) {
     return begin_withdrawal(*event);
   }
   if (event->type == EventType::kPositionLimitSet &&
-      break_checks_.must_follow_break(event->get_body<PositionLimit>())) {
+      (break_checks_.must_follow_break(event->get_body<PositionLimit>()) ||
+       break_checks_.must_follow_cancel(event->get_body<PositionLimit>(), commands_))) {
     return refuse_active_request(kUnavailable);
   }
   if (event->type == EventType::kBreakOrdered) {

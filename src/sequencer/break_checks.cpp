@@ -29,7 +29,16 @@ bool may_exceed_limits(const ExchangeState& state, const BreakOrder& order) {
          order.buyer.account_id != order.seller.account_id;
 }
 
+bool has_scope(const PositionLimit& limit, const PositionChanges::Key& key) {
+  return key.account_id == limit.account_id &&
+         (limit.instrument_id == kNoInstrument || limit.instrument_id == key.instrument_id);
+}
+
 /// Returns the limit of the side for which the buyer's or the seller's execution has made room.
+std::uint32_t get_max_position(const PositionLimit& limit, bool is_buyer) {
+  return is_buyer ? limit.max_short : limit.max_long;
+}
+
 std::optional<std::int64_t> find_max_position(const ExchangeState& state, const BreakOrder& order,
                                               bool is_buyer) {
   const PositionLimit* const limit = state.get_risk_settings().find_position_limit(
@@ -37,7 +46,7 @@ std::optional<std::int64_t> find_max_position(const ExchangeState& state, const 
   if (limit == nullptr || !may_exceed_limits(state, order)) {
     return std::nullopt;
   }
-  const std::uint32_t max_position = is_buyer ? limit->max_short : limit->max_long;
+  const std::uint32_t max_position = get_max_position(*limit, is_buyer);
   return max_position == PositionLimit::kUnlimited ? std::nullopt : std::optional{max_position};
 }
 
@@ -91,13 +100,22 @@ void BreakChecks::prepare_checks(const ExchangeState& state, const BreakOrder& o
 bool BreakChecks::must_follow_break(const PositionLimit& limit) const {
   return std::ranges::any_of(unread_sides_, [&](const auto& entry) {
     const auto& [key, is_buyer] = entry;
-    return key.account_id == limit.account_id &&
-           (limit.instrument_id == kNoInstrument || limit.instrument_id == key.instrument_id) &&
-           (is_buyer ? limit.max_short : limit.max_long) != PositionLimit::kUnlimited;
+    return has_scope(limit, key) && get_max_position(limit, is_buyer) != PositionLimit::kUnlimited;
+  });
+}
+
+bool BreakChecks::must_follow_cancel(const PositionLimit& limit,
+                                     const EngineCommands& commands) const {
+  return std::ranges::any_of(sent_limits_, [&](const SentLimit& sent) {
+    return has_scope(limit, sent.key) &&
+           get_max_position(limit, sent.is_buyer) > sent.max_position && !sent.is_checked(commands);
   });
 }
 
 void BreakChecks::add_trades(Bytes trades) {
+  if (position_changes_.is_empty()) {
+    return;
+  }
   while (const auto trade = consume_value<Trade>(trades)) {
     const std::int64_t quantity = trade->quantity;
     position_changes_.add_match(trade->instrument_id, trade->maker.account_id,
@@ -111,6 +129,7 @@ void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& ord
                                EngineCommands& commands) {
   position_changes_.add_match(order.instrument_id, order.buyer.account_id, order.seller.account_id,
                               -std::int64_t{order.quantity});
+  std::erase_if(sent_limits_, [&](const SentLimit& sent) { return sent.is_checked(commands); });
   const auto entry = contexts_.extract(order.match_number);
   const BreakContext context = entry ? entry.mapped() : BreakContext{};
   for (const StreamEvent& event : events) {
@@ -130,7 +149,12 @@ void BreakChecks::begin_checks(const ExchangeState& state, const BreakOrder& ord
     }
     cancel.instrument_id = order.instrument_id;
     cancel.match_number = order.match_number;
-    if (const auto max_position = find_max_position(state, order, is_buyer); !max_position) {
+    const auto max_position = find_max_position(state, order, is_buyer);
+    if (max_position) {
+      sent_limits_.push_back(
+          {key, cancel.sequence, static_cast<std::uint32_t>(*max_position), is_buyer});
+    }
+    if (!max_position) {
       cancel.step = Step::kKeep;
     } else if (read_position == BreakContext::kTrimmedPosition) {
       cancel.max_quantity = INT64_MIN / 2;  // No later execution makes room.

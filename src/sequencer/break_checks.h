@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "core/serialization.h"
 #include "sequencer/engine_commands.h"
@@ -33,6 +34,10 @@ class BreakChecks {
   /// Returns whether `limit` would bound a position that a pending break changes and cannot check.
   /// A gateway would apply that limit to the position before the break.
   [[nodiscard]] bool must_follow_break(const PositionLimit& limit) const;
+  /// Returns whether `limit` exceeds one that an engine has yet to check after a break. That check
+  /// would cancel the orders that `limit` permits.
+  [[nodiscard]] bool must_follow_cancel(const PositionLimit& limit,
+                                        const EngineCommands& commands) const;
   /// `trades` are consecutive Trade messages, which have been sequenced.
   void add_trades(Bytes trades);
   /// `events` are the kTradeBroken events of `order`, and are forwarded to `engines`.
@@ -48,17 +53,21 @@ class BreakChecks {
   /// No break is pending. Drops the counts that no break has followed.
   void start_day() {
     contexts_.clear();
+    sent_limits_.clear();
     position_changes_ = {};
   }
 
   [[nodiscard]] bool is_empty() const {
-    return contexts_.empty() && unread_sides_.empty() && measurements_.empty();
+    return contexts_.empty() && unread_sides_.empty() && sent_limits_.empty() &&
+           measurements_.empty();
   }
   void save_state(CheckpointWriter& checkpoint) const {
-    save_fields(checkpoint, contexts_, position_changes_, unread_sides_, measurements_);
+    save_fields(checkpoint, contexts_, position_changes_, unread_sides_, sent_limits_,
+                measurements_);
   }
   void load_state(Bytes& checkpoint) {
-    load_fields(checkpoint, contexts_, position_changes_, unread_sides_, measurements_);
+    load_fields(checkpoint, contexts_, position_changes_, unread_sides_, sent_limits_,
+                measurements_);
   }
 
  private:
@@ -70,6 +79,19 @@ class BreakChecks {
     MoneyCounter counter;  // The sum of the side's reported counters.
   };
 
+  /// The limit of a BreakCancel.
+  struct SentLimit {
+    [[nodiscard]] bool is_checked(const EngineCommands& commands) const {
+      return commands.is_confirmed(sequence, make_engine_mask(get_engine_id(key.match_number)));
+    }
+
+    PositionChanges::Key key;
+    Sequence sequence{};
+    std::uint32_t max_position = 0;
+    Flag is_buyer = false;
+    std::array<std::uint8_t, 3> padding{};
+  };
+
   [[nodiscard]] bool has_counts(const BreakOrder& order, const BreakContext& context) const;
 
   /// Of the matches in `position_changes_`. It has the positions once the break is ordered.
@@ -77,6 +99,7 @@ class BreakChecks {
   PositionChanges position_changes_;
   /// The pending breaks' accounts that have no position, each with whether it is the buyer.
   std::map<PositionChanges::Key, Flag> unread_sides_;
+  std::vector<SentLimit> sent_limits_;            // The next break drops those that are checked.
   std::map<Sequence, Measurement> measurements_;  // By kTradeBroken event.
 };
 

@@ -181,6 +181,23 @@ def test_position_limit_does_not_apply_to_the_position_before_a_pending_break(tr
     trader.session.expect_order_reject(RejectReason.POSITION_LIMIT, side="S")
 
 
+def test_position_limit_is_raised_only_after_the_check_of_a_break(trader):
+    trader.desk.apply_action("account set-position-limit 1 --max-short 0")
+    trader.interrupt_break(trader.execute_match("B", 10), "sequencer", "engine")
+    trader.session.expect_report(BrokenTrade)
+    trader.cluster.set_fault_rules("engine-0", {"sources": ["sequencer"], "drop": 1})
+    trader.cluster.set_fault_rules("sequencer")
+    wait_for_value(lambda: len(trader.desk.export_trades()), 4)  # The break is published.
+    command = "account set-position-limit 1 --max-short 50"
+    trader.desk.run_command(f"{command} --timeout=1", expected_exit_code=2)
+    trader.session.expect_order_reject(RejectReason.POSITION_LIMIT, side="S")
+    trader.cluster.set_fault_rules("engine-0")
+    trader.desk.apply_action(command)
+    trader.rest_order("S", 10)
+    trader.finish_break()
+    assert trader.list_quantities() == [10]
+
+
 @pytest.mark.parametrize("history", ["activation", "generation"])
 @pytest.mark.parametrize("quantity, expected_quantities", [(13, [13]), (14, [])])
 def test_position_at_a_break_has_the_executions_of_the_whole_day(
