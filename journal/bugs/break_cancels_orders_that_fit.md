@@ -12,7 +12,7 @@ Cause: No group keeps positions. The admin node read one from the journal, and t
 Fix: Each change since the read is [counted](../trade-breaks.md#an-exact-position). The read starts from an account service's snapshot, and has no limit of events.
 If the account has a limit that the admin node did not see, the break is `unavailable` until its repeat has read the position.
 
-A break that was ordered before the activation checks no position. A new limit [waits for a pending break](limit_during_break_leaves_order.md). If no account service has the position and the day's journal is trimmed, nothing has it, and the side is canceled.
+A break that was ordered before the activation checks no position. A new limit [waits for a pending break](limit_during_break_leaves_order.md). If no account service has the position and every copy of the journal has lost some of the day's executions, nothing has it, and the side is canceled.
 
 Test: tests/cluster/test_limits_after_breaks.py, `BreakCheckTest`, and the mutant `omit_trades_during_break`. The simulator's model engine decides each such cancel from the true position, and checks the limit that the sequencer sends.
 

@@ -12,6 +12,8 @@ from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
+from test_journal_retention import (SMALL_FILES, advance_checkpoints, corrupt_journal_block,
+                                    generate_reports)
 from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
 OPPOSITE_SIDES = {"B": "S", "S": "B"}
@@ -163,9 +165,13 @@ def test_position_limit_that_is_set_during_a_break_cancels_nothing(trader):
     match_number = trader.execute_match("B", 1)
     trader.rest_order("S", 1)
     trader.interrupt_break(match_number)
-    trader.desk.run_command("account set-position-limit 1 --max-short 10 --timeout=1",
-                            expected_exit_code=2)
+    command = "account set-position-limit 1 --max-short 10 --request-id=limit-1"
+    trader.desk.run_command(f"{command} --timeout=1", expected_exit_code=2)
+    process = trader.desk.start_command(command)
     trader.finish_break()
+    process.communicate()
+    assert process.returncode == 0
+    assert len(trader.desk.fetch_json("account show 1")["position_limits"]) == 1
     assert trader.list_quantities() == [1]
 
 
@@ -216,3 +222,22 @@ def test_position_at_a_break_has_the_executions_of_the_whole_day(
     with ThreadPoolExecutor() as executor:
         list(executor.map(trader.break_trade, match_numbers[1:]))
     assert trader.list_quantities() == expected_quantities
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_break_cancels_the_side_whose_position_the_journal_has_lost(start_exchange, is_lost):
+    trader = Trader(cluster := start_exchange(*SMALL_FILES))
+    generate_reports(cluster, 2, account_id=1)
+    sequence = trader.desk.fetch_last_sequence()
+    advance_checkpoints(cluster)
+    match_number = trader.execute_match("B", 1)
+    trader.rest_order("S", 1)
+    cluster.run_command("down")
+    for path in cluster.directory.glob("data/sequencer-*/trades.*-00000000000000000001.*"):
+        if is_lost and path.suffix in (".open", ".segment"):
+            corrupt_journal_block(path, sequence)
+    cluster.start_nodes()
+    kill_nodes(cluster.gateways)  # No account service then loads the position.
+    trader.desk.run_command("account set-position-limit 1 --max-short 10")
+    trader.break_trade(match_number)
+    assert trader.list_quantities() == ([] if is_lost else [1])
