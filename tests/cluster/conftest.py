@@ -14,11 +14,12 @@ from kestrel_client import format_price  # noqa: E402
 from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
 from support.fix import Adapter  # noqa: E402
 from support.hosts import draw_loopback_network  # noqa: E402
-from support.recovery import remove_generation_markers  # noqa: E402
+from support.recovery import (  # noqa: E402
+    remove_generation_markers, restore_backup, resume_market, start_new_generation)
 from support.risk_desk import RiskDesk  # noqa: E402
 from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
 from support.sites import SiteNetwork  # noqa: E402
-from support.standby import FENCE_OPTION, LossStatement, Standby  # noqa: E402
+from support.standby import FENCE_OPTION, LONG_TIMEOUT, LossStatement, Standby  # noqa: E402
 
 # No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
 LONG_TIMEOUTS = [f"{name}=600s" for name in [
@@ -167,3 +168,35 @@ def promote_standby(watch_directory, tmp_path):
         return promoted_cluster, LossStatement.parse(output)
 
     return replace_cluster
+
+
+@pytest.fixture
+def recoverable_cluster(recovery, start_exchange, start_with_standby):
+    """Return a cluster, and its running standby if the parameter `recovery` is "promotion"."""
+    if recovery != "promotion":
+        return start_exchange(), None
+    cluster, standby = start_with_standby(LONG_TIMEOUT)
+    standby.start_process()
+    return cluster, standby
+
+
+@pytest.fixture
+def recover_cluster(recovery, recoverable_cluster, promote_standby, tmp_path):
+    """Return a function that runs the procedure `recovery`, and returns the resulting cluster."""
+    def run_recovery():
+        cluster, standby = recoverable_cluster
+        if recovery == "promotion":
+            passwords = cluster.passwords
+            cluster, _ = promote_standby(cluster, standby)
+            cluster.passwords = passwords
+            resume_market(cluster)
+        elif recovery == "restore":
+            cluster.run_command("backup", tmp_path / "backup")
+            restore_backup(cluster, tmp_path / "backup")
+        else:
+            for _ in range(2):  # The second one starts from what the first has carried.
+                cluster.run_command("down")
+                cluster.start_nodes() if recovery == "restart" else start_new_generation(cluster)
+        return cluster
+
+    return run_recovery

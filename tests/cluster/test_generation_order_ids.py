@@ -4,10 +4,9 @@ import pytest
 
 from kestrel_client import Accepted, Executed
 from kestrel_client.messages import AccountQuery, AccountQueryResponse
-from support.recovery import restore_backup, resume_market, start_new_generation
+from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import PRICE, SYMBOLS, open_session, send_login
-from support.standby import LONG_TIMEOUT
 from test_consistent_answers import add_engine
 from test_rolling_upgrade import set_max_rule_version, wait_for_activation
 
@@ -52,28 +51,12 @@ def expect_used_ids(cluster):
 
 
 @pytest.mark.parametrize("recovery", ["new generation", "restore", "promotion"])
-def test_executed_ids_stay_used(start_exchange, start_with_standby, promote_standby, tmp_path,
-                                recovery):
-    if recovery == "promotion":
-        cluster, standby = start_with_standby(LONG_TIMEOUT)
-        standby.start_process()
-    else:
-        cluster = start_exchange()
+def test_executed_ids_stay_used(recoverable_cluster, recover_cluster):
+    cluster, standby = recoverable_cluster
     execute_orders(cluster)
-    if recovery == "promotion":
+    if standby:
         standby.wait_until_current()
-        passwords = cluster.passwords
-        cluster, _ = promote_standby(cluster, standby)
-        cluster.passwords = passwords
-        resume_market(cluster)
-    elif recovery == "restore":
-        cluster.run_command("backup", tmp_path / "backup")
-        restore_backup(cluster, tmp_path / "backup")
-    else:
-        for _ in range(2):  # The second one starts from what the first has carried.
-            cluster.run_command("down")
-            start_new_generation(cluster)
-    expect_used_ids(cluster)
+    expect_used_ids(recover_cluster())
 
 
 def test_engine_that_is_added_later_frees_the_ids_at_its_first_open(start_exchange):

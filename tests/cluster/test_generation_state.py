@@ -5,10 +5,9 @@ import shutil
 import pytest
 
 from kestrel_client import Executed, format_price, parse_price
-from support.recovery import restore_backup, resume_market, start_new_generation
+from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, SYMBOLS, open_session
-from support.standby import LONG_TIMEOUT
 from support.waiting import wait_until
 from test_rolling_upgrade import wait_for_activation
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
@@ -44,13 +43,8 @@ def recover_from_lost_engine(cluster, command):
 
 
 @pytest.mark.parametrize("recovery", ["restart", "new generation", "restore", "promotion"])
-def test_last_trades_and_kill_owners_survive(start_exchange, start_with_standby, promote_standby,
-                                             tmp_path, recovery):
-    if recovery == "promotion":
-        cluster, standby = start_with_standby(LONG_TIMEOUT)
-        standby.start_process()
-    else:
-        cluster = start_exchange()
+def test_last_trades_and_kill_owners_survive(recoverable_cluster, recover_cluster):
+    cluster, _ = recoverable_cluster
     desk = RiskDesk(cluster)
     execute_match(cluster, SYMBOLS[0])
     desk.end_day()
@@ -62,19 +56,7 @@ def test_last_trades_and_kill_owners_survive(start_exchange, start_with_standby,
     operator.run_command("account kill 1")
     desk.run_command("account kill 2")
 
-    if recovery == "promotion":
-        passwords = cluster.passwords
-        cluster, _ = promote_standby(cluster, standby)
-        cluster.passwords = passwords
-        resume_market(cluster)
-    elif recovery == "restore":
-        cluster.run_command("backup", tmp_path / "backup")
-        restore_backup(cluster, tmp_path / "backup")
-    else:
-        for _ in range(2):  # The second one starts from what the first has carried.
-            cluster.run_command("down")
-            cluster.start_nodes() if recovery == "restart" else start_new_generation(cluster)
-
+    cluster = recover_cluster()
     desk, operator = RiskDesk(cluster), RiskDesk(cluster, operator.token)
     operator.run_command("account reinstate 1")
     operator.run_command("account reinstate 2", expected_exit_code=1)

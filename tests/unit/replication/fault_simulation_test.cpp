@@ -240,27 +240,40 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(FaultSimulationTest, KeepsEveryCommitAndRecoversLiveness) {
-  constexpr std::uint64_t kDefaultSeedCount = 60;
+/// Runs one simulation for each seed until one fails, and checks its digests and reads. Returns the
+/// configured number of seeds.
+std::uint64_t run_simulations(std::uint64_t default_seed_count,
+                              const std::function<void(FaultSimulation&)>& run_simulation) {
   const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", kDefaultSeedCount);
-  std::map<std::string, std::uint64_t> totals;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  const std::uint64_t seed_count =
+      read_environment_number("KESTREL_SEED_COUNT", default_seed_count);
+  for (std::uint64_t seed = first_seed;
+       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
     FaultSimulation simulation{seed};
-    simulation.inject_faults();
-    ++totals[simulation.check_liveness() ? "live_groups" : "blocked_groups"];
-    ASSERT_FALSE(HasFailure());
-    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
-    ASSERT_EQ(simulation.group.stale_read_count, 0);
-    totals["reads"] += simulation.group.read_count;
-    totals["commands"] += simulation.group.history.size();
-    for (const char* name : {"append_stalls", "corruptions", "digest_matches", "elections_won",
-                             "failures", "group_restarts", "installed_checkpoints", "recoveries",
-                             "resignations", "retransmits", "skipped_checkpoints", "truncations"}) {
-      totals[name] += simulation.group.get_total(name);
-    }
+    run_simulation(simulation);
+    EXPECT_EQ(simulation.group.get_total("digest_mismatches"), 0);
+    EXPECT_EQ(simulation.group.stale_read_count, 0);
   }
+  return seed_count;
+}
+
+TEST(FaultSimulationTest, KeepsEveryCommitAndRecoversLiveness) {
+  constexpr std::uint64_t kDefaultSeedCount = 60;
+  std::map<std::string, std::uint64_t> totals;
+  const std::uint64_t seed_count =
+      run_simulations(kDefaultSeedCount, [&](FaultSimulation& simulation) {
+        simulation.inject_faults();
+        ++totals[simulation.check_liveness() ? "live_groups" : "blocked_groups"];
+        totals["reads"] += simulation.group.read_count;
+        totals["commands"] += simulation.group.history.size();
+        for (const char* name :
+             {"append_stalls", "corruptions", "digest_matches", "elections_won", "failures",
+              "group_restarts", "installed_checkpoints", "recoveries", "resignations",
+              "retransmits", "skipped_checkpoints", "truncations"}) {
+          totals[name] += simulation.group.get_total(name);
+        }
+      });
   for (const auto& [name, total] : totals) {
     fmt::print("{} {}\n", name, total);
     EXPECT_TRUE(total > 0 || seed_count < kDefaultSeedCount) << name << " was never reached";
@@ -268,45 +281,27 @@ TEST(FaultSimulationTest, KeepsEveryCommitAndRecoversLiveness) {
 }
 
 TEST(FaultSimulationTest, KeepsEveryCommitWhileLeadersLoseTheirInput) {
-  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", 20);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
-    FaultSimulation simulation{seed};
+  run_simulations(20, [&](FaultSimulation& simulation) {
     // The backups time out before such a leader resigns.
     simulation.group.config.replication.leader_timeout = 120ms;
     simulation.inject_faults(true);
     simulation.check_liveness();
-    ASSERT_FALSE(HasFailure());
-    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
-    ASSERT_EQ(simulation.group.stale_read_count, 0);
-  }
+  });
 }
 
 TEST(FaultSimulationTest, KeepsEveryCommitWhileSurvivorsStop) {
-  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", 20);
   std::uint64_t restart_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
-    FaultSimulation simulation{seed};
+  const std::uint64_t seed_count = run_simulations(20, [&](FaultSimulation& simulation) {
     simulation.inject_survivor_stops();
     simulation.check_liveness();
-    ASSERT_FALSE(HasFailure());
-    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
-    ASSERT_EQ(simulation.group.stale_read_count, 0);
     restart_count += simulation.group.get_total("witnessed_restarts");
-  }
+  });
   EXPECT_GE(restart_count, seed_count);
 }
 
 TEST(FaultSimulationTest, KeepsEveryCommitWhileReplicasLackCpuTime) {
-  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", 8);
   std::uint64_t handover_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
-    FaultSimulation simulation{seed};
+  const std::uint64_t seed_count = run_simulations(8, [&](FaultSimulation& simulation) {
     ReplicationConfig& config = simulation.group.config.replication;
     config.leader_timeout = 150ms;
     config.segment_bytes = 1 << 20;
@@ -314,11 +309,8 @@ TEST(FaultSimulationTest, KeepsEveryCommitWhileReplicasLackCpuTime) {
     simulation.group.proposal_probability = 0.92;
     simulation.inject_starvation();
     simulation.check_liveness();
-    ASSERT_FALSE(HasFailure());
-    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
-    ASSERT_EQ(simulation.group.stale_read_count, 0);
     handover_count += simulation.group.get_total("handovers");
-  }
+  });
   EXPECT_GE(handover_count, seed_count);
 }
 
