@@ -25,5 +25,5 @@ A subscriber recorded each packet's source during floods of 5 to 9 million messa
 | Change | Cause | Messages | Status |
 |---|---|---|---|
 | From the leader to a standby | The leader's feed thread applied its new role to its backlog, which the standby was already past | 1,237 never sent | Fixed: each queued record has the role of its time. `ServingThreadTest.PublishesItsBacklogAfterAnotherReplicaHasTakenOver` |
-| The same | That backlog arrives after the standby's first packet, and the bench counts a late message as missed | 26,368 late | Open |
-| From one backup to the other | Probably the backup that becomes the responder, which skips its unsent batch | 3 to 2,294 never sent | Open, and without a test |
+| The same | That backlog arrives after the standby's first packet, and the bench counts a late message as missed | 26,368 late | Open. No test asserts the timing of two hosts' threads; `kestrel bench` reports the missed messages |
+| From one backup to the other | The backup that becomes the responder skips its unsent batch. That probably caused the measured gaps | 3 to 2,294 never sent | Open. `FeedSwapTest.KnownBugBackupsThatSwapRolesSendEveryMessage` is expected to fail |

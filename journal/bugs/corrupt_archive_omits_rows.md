@@ -1,6 +1,6 @@
 # corrupt_archive_omits_rows: A damaged archive's export omitted a trade break
 
-Status: fixed
+Status: fixed, except for a deleted last file of an archive that only 0.4.0 has written
 
 Found by: a model tester.
 
@@ -11,6 +11,6 @@ Cause: A replica whose readable files ended while the market was closed answered
 Fix: The day ends there only if the replay has reached the archive's end: the highest index in a file's name, or in the manifest, which now stores it. Otherwise a peer supplies the rest, or the export is refused.
 An archive that only 0.4.0 has written has no manifest, so nothing shows that its last file was deleted.
 
-Test: `test_damage_after_the_close_hides_no_break`.
+Test: `test_damage_after_the_close_hides_no_break`. `test_deleted_last_file_without_a_manifest_hides_no_break` shows the remainder, and is expected to fail.
 
 Cost: 8 bytes in the manifest, and one more listing at the end of such an export.

@@ -14,6 +14,7 @@ action clock does not wait, so the control is in the log before trading resumes.
 
 Test: `LongCommandTest.BlocksTheGroupOnlyWhileAControlWaitsBehindIt`. `test_trading_stops_until_a_control_behind_an_import_applies` trades beside an update of 190,000 rows, and requires that no order that
 is sent 1 s after a limit or restriction reached the sequencer is accepted. It fails if no request is urgent.
+`LongCommandTest.KnownBugControlAppliesWithinASecondDuringALongCommand` shows the wait, and is expected to fail.
 
 A control that names a symbol resolved it behind a read barrier, so it reached the sequencer only after the import, and trading could resume first. A cached
 symbol could name a delisted instrument, so under rule version 4 the sequencer resolves it (`SymbolRequest`). `test_no_urgent_control_needs_a_read_barrier` runs each control without barriers.

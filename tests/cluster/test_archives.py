@@ -218,15 +218,11 @@ def test_export_of_an_ended_day_is_refused_until_nothing_can_change_it(start_exc
     assert "final" not in result.stderr and result.stdout.count(",broken,") == 2
 
 
-@pytest.mark.parametrize("damage, has_manifest, starts_next_day", [
-    ("corrupt", True, True), ("truncate", True, False), ("remove", True, True),
-    ("remove", True, False), ("corrupt", False, False), ("truncate", False, True)])
-def test_damage_after_the_close_hides_no_break(start_archiving_cluster, tmp_path, damage,
-                                               has_manifest, starts_next_day):
+def archive_late_break(cluster, tmp_path, starts_next_day):
+    """Stop the cluster in generation 1. Return the files that the archiving of a break added."""
     def list_segments():
         return set(tmp_path.glob("archive/*/engine-0/*.entries"))
 
-    cluster = start_archiving_cluster()
     desk = RiskDesk(cluster)
     match_number = execute_match(cluster)
     archive_day(desk)
@@ -238,7 +234,30 @@ def test_damage_after_the_close_hides_no_break(start_archiving_cluster, tmp_path
     restart_in_new_generation(cluster)
     assert [row["event"] for row in export_archive(desk)].count("broken") == 2
     cluster.run_command("down")
-    for path in list_segments() - intact_paths:
+    return list_segments() - intact_paths
+
+
+@pytest.mark.xfail(reason="corrupt_archive_omits_rows: only a manifest stores the archive's end",
+                   raises=pytest.fail.Exception, strict=True)
+def test_deleted_last_file_without_a_manifest_hides_no_break(start_archiving_cluster, tmp_path):
+    cluster = start_archiving_cluster()
+    for path in archive_late_break(cluster, tmp_path, starts_next_day=True):
+        path.unlink()
+    remove_manifests(tmp_path)
+    cluster.start_nodes()
+    rows = RiskDesk(cluster).export_orders("--day-number=1", "--generation=0", "--allow-gaps")
+    if not {"broken", "gap"} & {row["event"] for row in rows}:
+        pytest.fail("the export has neither the break nor a gap")
+
+
+@pytest.mark.parametrize("damage, has_manifest, starts_next_day", [
+    ("corrupt", True, True), ("truncate", True, False), ("remove", True, True),
+    ("remove", True, False), ("corrupt", False, False), ("truncate", False, True)])
+def test_damage_after_the_close_hides_no_break(start_archiving_cluster, tmp_path, damage,
+                                               has_manifest, starts_next_day):
+    cluster = start_archiving_cluster()
+    desk = RiskDesk(cluster)
+    for path in archive_late_break(cluster, tmp_path, starts_next_day):
         content = path.read_bytes()
         if damage == "remove":
             path.unlink()

@@ -19,6 +19,9 @@ target_link_libraries(stream_test PRIVATE kestrel_accounts kestrel_sequencer)
 # The gateway's peers in its tests are the real nodes.
 target_link_libraries(gateway_test PRIVATE kestrel_accounts kestrel_engine kestrel_sequencer)
 
+# The feed follows the roles of a real group.
+target_link_libraries(channel_test PRIVATE kestrel_engine)
+
 target_link_libraries(io_test PRIVATE kestrel_client)
 
 # These tests start from converted state of format 1.

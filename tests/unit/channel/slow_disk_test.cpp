@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_network.h"
@@ -118,7 +119,14 @@ TEST_F(SlowDiskTest, EngineWithABacklogIsUnavailableToIdleGatewaysAndTakesContro
   EXPECT_TRUE(network_.run_until([&] { return idle.channel->is_answering(); }, 200ms));
 }
 
-using LongCommandTest = SlowDiskTest;
+class LongCommandTest : public SlowDiskTest {
+ protected:
+  void set_services(bool CountingService::* flag, bool value) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      network_.replicas.at(get_replica(kSequencer, index))->service.*flag = value;
+    }
+  }
+};
 
 TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
   start_groups();
@@ -127,11 +135,6 @@ TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
     return std::ranges::count_if(network_.replicas, [](const auto& entry) {
       return entry.second->host->get_replica().is_blocked();
     });
-  };
-  const auto set_services = [&](bool CountingService::* flag, bool value) {
-    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      network_.replicas.at(get_replica(kSequencer, index))->service.*flag = value;
-    }
   };
   set_services(&CountingService::has_long_commands, true);
   for (int count = 0; count < 2; ++count) {
@@ -157,6 +160,21 @@ TEST_F(LongCommandTest, BlocksTheGroupOnlyWhileAControlWaitsBehindIt) {
   admin.channel->send_message(OrderedAdminRequest{});
   network_.run_for(350ms);
   EXPECT_EQ(count_blocked_replicas(), kReplicaCount) << "the two share an entry";
+}
+
+/// Expected to fail: import_blocks_kill in journal/bugs.
+TEST_F(LongCommandTest, KnownBugControlAppliesWithinASecondDuringALongCommand) {
+  start_groups();
+  TestClient& admin = connect_client(kAdmin, kSequencer);
+  set_services(&CountingService::has_long_commands, true);
+  admin.channel->send_message(OrderedAdminRequest{});
+  network_.run_for(100ms);
+  set_services(&CountingService::has_urgent_messages, true);
+  admin.channel->send_message(AcquireRequest{});  // The control, which the service counts.
+  const auto is_applied = [&] { return network_.get_leader(kSequencer).service.request_count > 0; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(network_.run_until(is_applied, 1s)), "is_applied");
+  set_services(&CountingService::has_long_commands, false);
+  EXPECT_TRUE(network_.run_until(is_applied, 100ms));
 }
 
 }  // namespace
