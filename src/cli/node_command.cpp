@@ -109,6 +109,8 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
       if (runtime.get_deployment().feed.is_enabled) {
         KESTREL_RETURN_IF_ERROR(feed::FeedService::start(runtime).map(
             [&](auto service) { feed_service = std::move(service); }));
+      }
+      if (feed_service) {
         node->set_feed_sink(*feed_service, runtime.get_context(), runtime.get_deployment().feed);
       }
       auto service = record::RecordService::start(runtime, **disk, *node);

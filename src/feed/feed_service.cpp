@@ -1,6 +1,7 @@
 #include "feed/feed_service.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <condition_variable>
 
@@ -12,6 +13,9 @@
 
 namespace kestrel::feed {
 namespace {
+
+/// Trading needs no feed, so a lasting error, such as a missing interface, must not prevent it.
+constexpr Duration kStartTimeout = 10s;
 
 constexpr WorkerPool kQueryPool{1};
 constexpr WorkerPool kChunkPool{1};
@@ -50,14 +54,31 @@ Result<std::unique_ptr<FeedService>> FeedService::start(NodeRuntime& runtime) {
         .map([&](auto server) { service->server_ = std::move(server); });
   };
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&]() -> Result<> {
-    // No peer would publish in place of a replica that ran without its feed.
-    KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the feed can start", start_server));
+    // The replica needs that disk too, so this wait has no timeout.
+    KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the feed's directory is writable", [&] {
+      return ServingThread::open_disk(runtime.get_node_config()).map([](const auto& /*disk*/) {});
+    }));
+    const MonotonicTime deadline = read_clocks().monotonic + kStartTimeout;
+    KESTREL_RETURN_IF_ERROR(NodeRuntime::wait_at_start("the feed can start", [&]() -> Result<> {
+      Result<> result = start_server();
+      if (result || read_clocks().monotonic < deadline) {
+        return result;
+      }
+      spdlog::error("this replica runs without a feed: {}", result.error().message);
+      service.reset();
+      return {};
+    }));
+    if (!service) {
+      return {};
+    }
     service->maintenance_thread_ =
         std::jthread{std::bind_front(&FeedService::run_maintenance, service.get())};
     ::pthread_setname_np(service->maintenance_thread_.native_handle(), "feed-repair");
     return {};
   }));
-  service->add_routes(runtime.get_http_router());
+  if (service) {
+    service->add_routes(runtime.get_http_router());
+  }
   return service;
 }
 

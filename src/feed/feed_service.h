@@ -9,7 +9,7 @@ namespace kestrel::feed {
 class FeedService final : public FeedSink {
  public:
   /// Call it after the data directory is open, and before NodeRuntime::run.
-  /// It waits until its sockets and its directory can be opened.
+  /// It waits until its directory can be opened, and returns null if the rest fails for 10 s.
   [[nodiscard]] static Result<std::unique_ptr<FeedService>> start(NodeRuntime& runtime);
 
   std::size_t write_records(Bytes records, FeedRole role) override {

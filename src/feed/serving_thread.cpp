@@ -55,7 +55,7 @@ Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& c
   KESTREL_RETURN_IF_ERROR(sender.open_send_socket(deployment, node));
   result->publisher_.emplace(context, std::bind_front(&PacketSender::send_packet, &sender),
                              sender.get_max_packet_size());
-  auto disk = open_posix_disk(node.data_directory / "feed", {});
+  auto disk = open_disk(node);
   KESTREL_RETURN_IF_ERROR(disk);
   result->disk_ = std::move(*disk);
   FeedStore& store =
@@ -68,6 +68,10 @@ Result<std::unique_ptr<ServingThread>> ServingThread::start(const NodeContext& c
   result->thread_ = std::jthread{std::bind_front(&ServingThread::run_thread, result.get())};
   ::pthread_setname_np(result->thread_.native_handle(), "feed-serve");
   return result;
+}
+
+Result<std::unique_ptr<Disk>> ServingThread::open_disk(const NodeConfig& node) {
+  return open_posix_disk(node.data_directory / "feed", {});
 }
 
 ServingThread::ServingThread(WakeupEvent wakeup, Metrics& metrics, bool can_sleep)

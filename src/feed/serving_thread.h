@@ -21,6 +21,8 @@ class ServingThread {
  public:
   [[nodiscard]] static Result<std::unique_ptr<ServingThread>> start(const NodeContext& context,
                                                                     const Deployment& deployment);
+  /// Creates the feed's directory if necessary.
+  [[nodiscard]] static Result<std::unique_ptr<Disk>> open_disk(const NodeConfig& node);
   ~ServingThread();
 
   /// For the event loop; see FeedSink::write_records.

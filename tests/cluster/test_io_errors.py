@@ -1,5 +1,6 @@
 """Tests that transient I/O errors on the disk that all replicas share lose nothing."""
 
+import contextlib
 import itertools
 import os
 import shutil
@@ -126,8 +127,8 @@ def test_replica_that_cannot_create_its_feed_at_first_has_one_afterward(cluster)
             os.killpg(process.pid, signal.SIGKILL)
 
 
-def test_replica_whose_feed_port_is_taken_at_first_has_a_feed_afterward(cluster):
-    node = cluster.nodes["engine-0-1"]
+@contextlib.contextmanager
+def start_with_taken_feed_port(cluster, node):
     cluster.run_command("down", node.name)
     with socket.create_server((node.udp_address[0], 0)) as other_server:
         name_line = f'name = "{node.name}"\n'
@@ -135,6 +136,20 @@ def test_replica_whose_feed_port_is_taken_at_first_has_a_feed_afterward(cluster)
             name_line, f"{name_line}feed_port = {other_server.getsockname()[1]}\n"))
         cluster.run_command("up", "--timeout", 0)
         node.wait_for_log_message("Address already in use")
+        yield
+
+
+def test_replica_whose_feed_port_stays_taken_joins_its_group(cluster):
+    node = cluster.nodes["engine-0-1"]
+    with start_with_taken_feed_port(cluster, node):
+        cluster.start_nodes()
+    node.wait_for_log_message("runs without a feed")
+
+
+def test_replica_whose_feed_port_is_taken_at_first_has_a_feed_afterward(cluster):
+    node = cluster.nodes["engine-0-1"]
+    with start_with_taken_feed_port(cluster, node):
+        pass
     cluster.start_nodes()
     wait_until(lambda: node.send_request("GET", "/internal/v1/feed/status")[0] == 200,
                "the feed's status")
