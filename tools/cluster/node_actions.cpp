@@ -10,6 +10,7 @@
 
 #include "admin/audit/audit_mirror.h"
 #include "cluster/storage_routes.h"
+#include "config/genesis_file.h"
 #include "config/secrets.h"
 #include "io/http_client.h"
 #include "stream/account_shards.h"
@@ -108,6 +109,25 @@ Result<> check_runs_as_configured(const Deployment& deployment, const NodeConfig
     return make_error("unreachable");
   }
   return *has_directory ? Result<>{} : make_error("an earlier move is not applied");
+}
+
+/// An engine replica of 0.4.0 neither reveals nor serves its earlier generations' archives.
+Result<> check_archives_are_copyable(const Deployment& deployment, NodeId node_id) {
+  if (node_id.role != Role::kEngine) {
+    return {};
+  }
+  NodeStatus status = fetch_status(deployment, node_id);
+  if (!status.pid ||
+      status.metrics["rule_version_newest"] >= to_underlying(RuleVersion::kRelease041)) {
+    return {};
+  }
+  const auto genesis = load_genesis(deployment);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  return genesis->generation == 0 ? Result<>{}
+                                  : make_error(
+                                        "cannot move {}: its release cannot pass on the archives "
+                                        "of earlier generations; upgrade it first",
+                                        format_node_name(node_id));
 }
 
 /// Succeeds if `peer` could refill the empty disk of `node_id`.
@@ -309,6 +329,7 @@ Result<> wait_until_data_outlives_move(const Deployment& before, const Deploymen
   if (node_id.role == Role::kGateway) {
     return {};
   }
+  KESTREL_RETURN_IF_ERROR(check_archives_are_copyable(before, node_id));
   std::vector<NodeConfig> peers = list_peers(before, node_id);
   std::erase_if(
       peers, [&](const NodeConfig& peer) { return after.find_node(peer.id)->host != peer.host; });
