@@ -186,6 +186,11 @@ const ClientOrder* AccountSession::find_live_order(const Order& order,
              : nullptr;
 }
 
+bool AccountSession::is_order_closing(const Order& order) const {
+  const ClientOrder* const live_order = find_live_order(order, order.terms);
+  return live_order != nullptr ? live_order->cancel_quantity == 0 : tracker_.is_ready();
+}
+
 void AccountSession::send_rename(const Order& order) {
   const ClientOrder* const live_order = find_live_order(order, order.terms);
   if (live_order != nullptr && tracker_.is_ready() && !order.is_mass_canceled) {

@@ -46,6 +46,8 @@ class AccountSession final : OrderTracker::Output {
   /// which follow in slices, are the ones that survive a failure.
   OrderId submit_mass_cancel(const Message& filter, OrderId order_id);
 
+  /// Returns whether the library has seen `order` close, or is canceling all of it.
+  [[nodiscard]] bool is_order_closing(const Order& order) const;
   /// Returns whether a cancel or reduction has been pending for kCancelTimeout, as of on_poll.
   [[nodiscard]] bool has_overdue_cancel() const { return !overdue_cancel_ids_.empty(); }
   [[nodiscard]] std::uint8_t get_index() const { return index_; }

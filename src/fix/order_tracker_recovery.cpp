@@ -472,7 +472,7 @@ void OrderTracker::reconcile_closed_order(Order& order, const Reconciliation& re
   } else if (order.status == OrderStatus::kPendingNew &&
              has_reached_no_engine(order, order.terms.order_id, reconciliation)) {
     reject_order(order, {OrderRejectCode::kOther, kNotLive});
-  } else if (is_outcome_known && state != CancelState::kIneffective &&
+  } else if (is_outcome_known && state == CancelState::kConfirmed &&
              order.has_pending_reduction() && order.executed_quantity >= order.new_terms.quantity) {
     confirm_replace(order, 0, order.new_terms.get_request_time());
   } else if (!is_outcome_known ||

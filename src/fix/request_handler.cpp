@@ -333,7 +333,9 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
     return make_rejection(CancelRejectCode::kOther,
                           "TimeInForce (59) cannot change to or from 2 or 7");
   }
-  const bool is_reduction = terms.price == order.terms.price &&
+  // The Canceled of a closing order would confirm a reduction, but rejects an OUCH Replace.
+  const bool is_reduction = !account_->is_order_closing(order) &&
+                            terms.price == order.terms.price &&
                             terms.time_in_force == order.terms.time_in_force &&
                             terms.is_post_only() == order.terms.is_post_only() &&
                             entry->minimum_quantity == 0 && terms.quantity <= order.terms.quantity;

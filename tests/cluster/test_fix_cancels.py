@@ -5,7 +5,8 @@ import signal
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import log_on, make_cancel, make_mass_cancel, make_order, make_status_request
+from support.fix import (check_fields, log_on, make_cancel, make_mass_cancel, make_order,
+                         make_status_request)
 from support.session import SYMBOLS, open_session
 from support.waiting import wait_for_value, wait_until
 
@@ -213,3 +214,37 @@ def test_applied_replace_whose_answer_is_lost_is_not_refused(fix_adapter, cluste
     initiator.expect_message(ExecType=3, ClOrdID="replace", OrigClOrdID="order")
     initiator.send_message(make_status_request("replace"))
     initiator.expect_message(ExecType="I", OrdStatus=3)
+
+
+def enter_partly_filled_order(fix_adapter):
+    """Return the connection, and a replace that lowers its order to the executed quantity."""
+    connection = log_on(fix_adapter)
+    connection.enter_order("order")
+    open_session(fix_adapter.cluster, 2, gateway_index=1).execute_order(4, side="S")
+    connection.expect_message(ExecType="F", CumQty=4)
+    return connection, make_order("lower", MsgType="G", OrigClOrdID="order", OrderQty=4)
+
+
+def test_reduction_is_not_confirmed_by_cancel_on_disconnect(fix_adapter, cluster, desk):
+    """The library cancels the order at its restatement, before the held replace is processed."""
+    desk.apply_action("login update U00001 --cancel-on-disconnect true")
+    connection, reduction = enter_partly_filled_order(fix_adapter)
+    cluster.set_fault_rules("engine-0", {"sources": ["gateway-1"], "delay_ms": 50})
+    cluster.gateways[0].kill()
+    fix_adapter.wait_for_log_message("lost gateway")
+    connection.send_message(reduction)
+    check_fields(connection.skip_to_message(MsgType=8), dict(ExecType=4, ClOrdID="order"))
+
+
+def test_lost_reduction_is_not_confirmed_by_a_cancel_of_the_desk(fix_adapter, cluster, desk):
+    connection, reduction = enter_partly_filled_order(fix_adapter)
+    cluster.gateways[0].pause()
+    connection.send_message(reduction)
+    connection.send_message(make_status_request("order"))
+    connection.expect_message(ExecType="I", OrdStatus="E")
+    fix_adapter.stop_process()
+    cluster.gateways[0].kill()
+    desk.apply_action("account kill 1")
+    fix_adapter.start_process()
+    report = log_on(fix_adapter, connection.next_number).skip_to_message(MsgType=8)
+    check_fields(report, dict(ExecType=3, ClOrdID="lower", CumQty=4))
