@@ -1,6 +1,6 @@
 # crash_while_connected: a connected FIX client's pending cancel was not pursued after the adapter's crash
 
-Status: fixed
+Status: fixed, except for the case under Open
 
 Found by: a model tester.
 
@@ -10,6 +10,8 @@ Cause: The adapter [saved a login](fix-stop-drops-cancels.md) only after its con
 
 Fix: It also saves it while a cancel or reduction has been pending for 100 ms. Without that delay, every active login's password would always be in the keyring, which holds 200.
 
+Open: A cancel still waits for the next logon if the adapter crashes within those 100 ms, and its gateway then loses it too. No test shows that.
+
 Test: `test_overdue_cancel_of_a_connected_client_survives_a_crash`.
 
-Cost: A queue entry and a lookup for each cancel. A cancel is still lost until the next logon if the adapter crashes within those 100 ms, and its gateway then loses it too.
+Cost: A queue entry and a lookup for each cancel.
