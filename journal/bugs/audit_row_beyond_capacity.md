@@ -1,6 +1,6 @@
 # audit_row_beyond_capacity: a confirmed kill's audit row could be lost after 65,536 unsynced controls
 
-Status: fixed under rule version 4
+Status: fixed for a confirmed kill, under rule version 4. The guarantee now says "confirmed", which is weaker: for the rest, no fix is possible.
 
 Found by: a model tester, who compared the guarantees with the admin nodes' reference.
 

@@ -56,7 +56,8 @@ def test_size_reduction_keeps_its_priority(fix_adapter, initiator):
     initiator.expect_message(ExecType="F", ClOrdID="later", LastQty=1)
 
 
-@pytest.mark.xfail(strict=True, reason="a replace that keeps its priority reserves nothing")
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="a replace that keeps its priority reserves nothing")
 def test_unchanged_replace_lets_a_resting_sell_take_part_in_an_auction(fix_adapter, initiator):
     desk = RiskDesk(fix_adapter.cluster)
     initiator.enter_order("a", Side=2)

@@ -133,8 +133,13 @@ def test_no_urgent_control_needs_a_read_barrier(start_exchange):
             assert status == 200, (command, reply)
 
 
-def test_queries_and_refused_controls_during_an_import_refuse_no_order(start_exchange, tmp_path):
-    cluster = start_exchange()
+# The first case detects a stop of trading, which the leader reports explicitly. The second has the
+# timeouts that `cluster init` gives a small host, and detects an import that delays heartbeats.
+@pytest.mark.parametrize("gap_timeout, silence_timeout", [("200ms", "30s"), ("1s", "1s")])
+def test_queries_and_refused_controls_during_an_import_refuse_no_order(
+        start_exchange, tmp_path, gap_timeout, silence_timeout):
+    cluster = start_exchange(f"gateway.gap_timeout={gap_timeout}",
+                             f"stream.silence_timeout={silence_timeout}")
     desk = RiskDesk(cluster)
     viewer = desk.create_operator("vera", "viewer", "default")
     operator = create_firm_operator(desk)
