@@ -92,6 +92,9 @@ bool OwnershipState::activate_if_complete() {
 }
 
 void OwnershipState::deactivate(AccountState state, Sequence ledger_sequence) {
+  if (is_active()) {
+    takeover_->deactivation_time = get_time();
+  }
   state_ = state;
   has_ledger_ = false;
   takeover_->progress_time = get_time();

@@ -149,6 +149,8 @@ class OwnershipState {
     return takeover_->deactivation_sequence;
   }
   [[nodiscard]] MonotonicTime get_activation_time() const { return takeover_->activation_time; }
+  /// Returns when the account last ceased to be active.
+  [[nodiscard]] MonotonicTime get_deactivation_time() const { return takeover_->deactivation_time; }
   /// Returns the time of the takeover's start, its grant or its newest restated order.
   [[nodiscard]] MonotonicTime get_progress_time() const { return takeover_->progress_time; }
   [[nodiscard]] KillFence& get_kill_fence() { return takeover_->kill_fence; }
@@ -161,6 +163,7 @@ class OwnershipState {
     MonotonicTime fence_time = context.now.monotonic;  // Before the fences, that of the login.
     MonotonicTime progress_time = context.now.monotonic;
     MonotonicTime activation_time;
+    MonotonicTime deactivation_time;
     MonotonicTime overdue_time = MonotonicTime::max();
     MonotonicTime kill_confirmation_time;
     bool are_engines_overdue = false;

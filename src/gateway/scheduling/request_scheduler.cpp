@@ -198,7 +198,7 @@ std::optional<RejectReason> RequestScheduler::check_expiry(HoldReason reason) {
   // A long queue is no reason to refuse, as long as it advances.
   MonotonicTime deadline = std::max(start_time, hold_progress_time_) + config.hold_timeout;
   if (reason == HoldReason::kLogin) {
-    deadline = arrival_time + config.login_timeout;
+    deadline = std::max(arrival_time, ownership_.get_deactivation_time()) + config.login_timeout;
   } else if (reason == HoldReason::kStreamGap) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
   }

@@ -154,6 +154,23 @@ TEST_P(UncountedPositionOrderTest, LaterCancelDoesNotAdmitAnEarlierOrder) {
 
 INSTANTIATE_TEST_SUITE_P(Logins, UncountedPositionOrderTest, testing::Bool());
 
+TEST_F(RequestOrderTest, RenewalRefusesNoOrderOfAnOldQueueThatAdvances) {
+  constexpr std::uint32_t kOrderCount = 4000;
+  config.gateway.login_timeout = 20ms;
+  TestClient client = start_session();
+  for (std::uint32_t order_id = 1; order_id <= kOrderCount; ++order_id) {
+    client.send_requests(make_buy(order_id, 10), make_cancel(order_id));
+  }
+  Packets packets = client.receive_packets(2 * config.gateway.login_timeout);
+  change_reference_data(EventType::kPositionLimitSet,
+                        PositionLimit{.account_id = kAccountId, .max_long = 100});
+  std::ranges::copy(client.receive_packets(0ms), std::back_inserter(packets));
+  ASSERT_LT(packets.size(), 2 * kOrderCount) << "the queue has ended before the renewal";
+  std::ranges::copy(client.receive_packets(3s), std::back_inserter(packets));
+  EXPECT_EQ(packets.back(), fmt::format("canceled {} 10 U", kOrderCount));
+  EXPECT_EQ(get_metric("gateway_hold_expiries_total"), 0);
+}
+
 TEST_F(RequestOrderTest, CancelWaitsForAHeldReplaceOfItsOrder) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
