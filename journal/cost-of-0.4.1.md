@@ -15,3 +15,15 @@ build/optimized/kestrel bench --profile pinned --transport shm --client-transpor
 
 a401f88c has the fixes of the engine's aborts and scans, of read errors, and of controls behind slow syncs. No run had a violation, a
 wrong refusal or an election. The differences are within the spread of the runs.
+
+## The later fixes
+
+Six alternating runs of the same command, with `--warmup 2`, on a virtual machine whose host withheld 0.7 to 11 CPU-seconds a run. The last three columns are medians of `node_benchmark`'s replays, in ns.
+
+| Commit | Accept p99, µs | Gateway | Engine | Sequencer |
+|---|---|---|---|---|
+| 24cc06c4, after the speed work | 1,421, 34, 33, 162, 608, 128 | 353 | 197 | 129 |
+| c0751260 | 61, 27, 58, 342, 240, 46 | 351 | 194 | 130 |
+
+The tails followed the withheld time, and no run met 20 µs or had a violation. Four earlier runs of 20 s, on a quieter host, had 20.8, 24.4, 20.4 and 36.0 µs at 24cc06c4, and 29.6, 19.0, 29.2 and 172.8 at
+e7a2522e. Their replays suggested a cost of 7% at the gateway and 10% at the engine, which these six did not confirm.

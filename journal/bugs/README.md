@@ -5,19 +5,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [archive_repeats_open_segment](archive_repeats_open_segment.md): a small venue's archive has the same entries many times
-- [audit_row_beyond_capacity](audit_row_beyond_capacity.md): a kill's audit row can be lost after 65,536 unsynced controls
-- [break_cancels_orders_that_fit](break_cancels_orders_that_fit.md): A break cancels orders that are far below a position limit
+- [absent_drop_copy](absent_drop_copy.md): after a whole day's absence, a drop copy waits for an engine that is down
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
-- [holds-stall-a-session](holds-stall-a-session.md): one account's held orders stop the other accounts of its session
+- [fix_replace_in_call](fix_replace_in_call.md): a FIX replace that keeps its priority does not let a resting sell take part in an auction
 - [K34](K34.md): The target of 20 µs at p99 is missed
-- [listing_skips_market_call](listing_skips_market_call.md): an instrument that is added during the market's call trades at once
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [plain-overload](plain-overload.md): a plain client's cancel waits behind its own unread orders
 - [request-id-capacity](request-id-capacity.md): After 4 million chosen request ids, every further one but a kill's is refused
 - [slow-gateway](slow-gateway.md): a gateway that lacks CPU time keeps its sessions
-- [staggered_stop_needs_last_replica](staggered_stop_needs_last_replica.md): After a staggered stop, a group needs the replica that stopped last
-- [start_exits_after_failed_listing](start_exits_after_failed_listing.md): a replica exits if the first listing of its data directory fails
 - [superseded-in-doubt](superseded-in-doubt.md): An action gets `superseded` although no later one exists
 
 ## Partly fixed
@@ -25,25 +20,32 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [bench-feed-loss](bench-feed-loss.md): the bench's subscriber missed live feed messages at 3M orders/s
 - [add-engine-stops-nodes](add-engine-stops-nodes.md): A node that was not restarted after `add-engine` stops at the next `day start`
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waited behind a held request that names or crosses its order
-- [firm_drop_copy_stops_with_other_shard](firm_drop_copy_stops_with_other_shard.md): A firm's drop copy stopped while another shard's account services were down
+- [corrupt_archive_omits_rows](corrupt_archive_omits_rows.md): A damaged archive's export omitted a trade break
+- [crash_while_connected](crash_while_connected.md): a connected FIX client's pending cancel was not pursued after the adapter's crash
 - [fix-accepted-order-not-live](fix-accepted-order-not-live.md): An order that was live is reported as Rejected if its answer is lost and it then closes unfilled
 - [fix-resend-clock-step](fix-resend-clock-step.md): After a clock step, a resend whose original never arrived could enter the next day
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
+- [generation_on_activation_day_reopens](generation_on_activation_day_reopens.md): an instrument that traded only on earlier days gets a reopening call
+- [holds-stall-a-session](holds-stall-a-session.md): one account's held orders stop the other accounts of its session
 - [import_blocks_kill](import_blocks_kill.md): An import delayed kills and limits while trading continued
 - [import_refuses_credit_reallocation](import_refuses_credit_reallocation.md): An updating import cannot move credit between accounts of a firm at its limit
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
+- [move_drops_last_archive_of_old_host](move_drops_last_archive_of_old_host.md): `move` of a 0.4.0 host dropped the last copy of an earlier generation's archive
 - [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
-- [reconnect_takes_bound_account](reconnect_takes_bound_account.md): in a new generation, a failover took an account that was bound to its login later
-- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that were over a second apart never lengthened the leader timeout
+- [reduction_of_closed_order](reduction_of_closed_order.md): FIX reported a canceled order as Replaced and Filled
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
+- [staggered_stop_needs_last_replica](staggered_stop_needs_last_replica.md): After a staggered stop, a group needed the replica that stopped last
 - [stale-order-same-day](stale-order-same-day.md): A FIX order of the current day got `stale_order`
+- [taken_feed_port_disables_feed](taken_feed_port_disables_feed.md): A replica whose `feed_port` was taken at its start was healthy without a feed
+- [top_omits_disconnected_account](top_omits_disconnected_account.md): While an engine is down, `account top` omits an account that has no session
 
 ## Inherent limits
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
+- [audit_row_beyond_capacity](audit_row_beyond_capacity.md): a confirmed kill's audit row could be lost after 65,536 unsynced controls
 - [break-exceeds-limit](break-exceeds-limit.md): A trade break can raise a net exposure above the balance
 - [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
 - [drop_copy_misnames_moved_order](drop_copy_misnames_moved_order.md): The new firm's drop copy lacks the FIX ids of an order that rested during the move
@@ -90,6 +92,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [applied-repeat-is-refused](applied-repeat-is-refused.md): the repeat of an applied import or new password can exit with 1
 - [applied_withdrawal_reported_as_refused](applied_withdrawal_reported_as_refused.md): An applied withdrawal exited with 1
 - [archive_omits_file_after_read_error](archive_omits_file_after_read_error.md): `orders archive` omitted a file after a transient read error
+- [archive_repeats_open_segment](archive_repeats_open_segment.md): a small venue's archive has the same entries many times
 - [archived_export_after_added_engine](archived_export_after_added_engine.md): An engine that is added later makes every earlier archive unreadable
 - [archived_export_after_instrument_move](archived_export_after_instrument_move.md): An archived day shows other executions after an instrument move and a new generation
 - [archived_export_after_restore](archived_export_after_restore.md): After a restore, an archived day omits an engine and names another instrument
@@ -117,6 +120,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [backlogs-3](backlogs-3.md): a FIX order got `unavailable` while repeated reports were read slowly
 - [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day
 - [backlogs-5](backlogs-5.md): a backup waited silently during a change of the admin token
+- [backup_confirms_stale_balance](backup_confirms_stale_balance.md): A gateway that heard only a slow backup refused orders that a confirmed import covered
 - [band-cancel-reason](band-cancel-reason.md): a cancel by a new price band had the reason of a balance reservation
 - [bench-slow-heartbeats](bench-slow-heartbeats.md): the load's idle sessions failed over between two heartbeats
 - [blocked-cancel-ends-holds-early](blocked-cancel-ends-holds-early.md): one waiting cancel rejects all of its account's held orders after 50 ms
@@ -124,6 +128,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [break-before-first-join](break-before-first-join.md): a withdrawal ignores a break that a starting gateway skipped
 - [break-before-sequence](break-before-sequence.md): a break gets `unknown_match` while its trade is on the way to the sequencer
 - [break_after_restore_leaves_exposure](break_after_restore_leaves_exposure.md): A break after a restore leaves a false exposure in queries
+- [break_cancels_net_orders_that_fit](break_cancels_net_orders_that_fit.md): A break cancels the orders of a net account that was never above its balance
+- [break_cancels_orders_that_fit](break_cancels_orders_that_fit.md): A break cancels orders that are far below a position limit
 - [break_changes_other_auction](break_changes_other_auction.md): A break of an earlier auction was subtracted from a later one
 - [break_closes_killed_session](break_closes_killed_session.md): A trade break closed a killed account's session
 - [break_closes_twice_killed_session](break_closes_twice_killed_session.md): A trade break closes the session of an account that was killed twice
@@ -138,6 +144,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [busy-plain-login](busy-plain-login.md): a busy account's plain client could never complete a login
 - [call_with_many_levels_causes_elections](call_with_many_levels_causes_elections.md): A call with millions of prices caused elections without a fault
 - [cancel-label-after-failover](cancel-label-after-failover.md): the drop copy misses the ClOrdID of a cancel or reduction that a gateway failover repeats
+- [cancel_label_with_mass_cancel](cancel_label_with_mass_cancel.md): the drop copy lacked a cancel's ClOrdID if a mass cancel followed it during a recovery
 - [canceled_replace](canceled_replace.md): The early refusal of a canceled Replace left its original open
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [certificate_of_other_host_is_accepted](certificate_of_other_host_is_accepted.md): a command sent its token to a server whose certificate is for another host
@@ -249,6 +256,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [desk-8](desk-8.md): the only attempt of an applied action was audited as `duplicate`
 - [disabled-login-message](disabled-login-message.md): a disabled login was told that another login had taken its accounts
 - [disk_stall_leaves_permanent_feed_gap](disk_stall_leaves_permanent_feed_gap.md): A stalled read under load left a feed gap on every replica
+- [down_after_crash_blocks_group](down_after_crash_blocks_group.md): With one site down, `down` and `up` after a crash blocked a group
 - [down_discards_witness](down_discards_witness.md): `cluster down` after a clean stop blocked a group with one replica down
 - [drains-1](drains-1.md): stopping the FIX adapter dropped the held cancel of a connected client
 - [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
@@ -288,6 +296,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [firm-kill-pending](firm-kill-pending.md): a firm shows as `killed` while an engine still has its orders
 - [firm_credit_torn_by_move_credit](firm_credit_torn_by_move_credit.md): `firm show` and `account export` reported credit that never existed
 - [firm_deposit_applies_twice_after_new_generation](firm_deposit_applies_twice_after_new_generation.md): A firm's lost deposit applied twice in a new generation
+- [firm_drop_copy_stops_with_other_shard](firm_drop_copy_stops_with_other_shard.md): A firm's drop copy stopped while another shard's account services were down
 - [firm_export_cannot_resume_after_move](firm_export_cannot_resume_after_move.md): A firm's trade export could not resume after a move
 - [firm_export_pages_use_old_members](firm_export_pages_use_old_members.md): A firm's trade export used an old list of accounts
 - [firm_order_list_times_out](firm_order_list_times_out.md): `orders list --firm` timed out at 9 million open orders, even with `--limit`
@@ -329,6 +338,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-wall-clock-step](fix-wall-clock-step.md): a step of the FIX adapter's clock ended a live session
 - [fix_mass_cancel_forgets_unrestated_orders](fix_mass_cancel_forgets_unrestated_orders.md): A reconnect dropped a confirmed FIX mass cancel
 - [fix_mass_cancel_of_unknown_symbol_succeeds](fix_mass_cancel_of_unknown_symbol_succeeds.md): A mass cancel of a mistyped symbol was confirmed
+- [fix_mass_cancel_side](fix_mass_cancel_side.md): a FIX mass cancel with an unsupported Side was never answered
 - [fix_needs_temporary_directory](fix_needs_temporary_directory.md): The FIX adapter exited without a writable temporary directory
 - [fix_order_id_repeats_for_recreated_login](fix_order_id_repeats_for_recreated_login.md): A login that was created again after a restore repeated its OrderIDs
 - [fix_reports_expiry_as_canceled](fix_reports_expiry_as_canceled.md): While `day end` waited for an engine, FIX reported an expired order as Canceled
@@ -419,12 +429,15 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [kill_behind_halt_executes_canceled_orders](kill_behind_halt_executes_canceled_orders.md): A kill behind a halted auction executed orders that a Mass Cancel had canceled
 - [kill_with_issue_time_is_refused](kill_with_issue_time_is_refused.md): A kill with an `issue_time` was refused
 - [killed_balance_waits_for_dead_engine](killed_balance_waits_for_dead_engine.md): After a break, a killed account's balance query waited for a dead engine
+- [label_of_held_order](label_of_held_order.md): a FIX order that a gateway held for over 10 s lost its label
 - [lagging_journal_grows_sequencer_memory](lagging_journal_grows_sequencer_memory.md): A lagging trade journal grew the sequencer's memory without back-pressure or an alert
 - [lagging_replica_keeps_subscriber_stale](lagging_replica_keeps_subscriber_stale.md): A backup that was seconds behind kept its polling subscribers stale and current
 - [large_import_stops_audit_copies](large_import_stops_audit_copies.md): One large import stopped the copying of an audit file
 - [late-issue-time](late-issue-time.md): a reinstatement that read the clock late undid a later kill
 - [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
+- [late_engine_reset_order](late_engine_reset_order.md): a drop copy's reset sent a late engine's new day before its previous day
 - [later_archiving_hides_late_break](later_archiving_hides_late_break.md): A later `orders archive` hides a trade break that followed a day's archiving
+- [later_cancel_admits_order_over_position_limit](later_cancel_admits_order_over_position_limit.md): a Cancel freed a position limit for an earlier order
 - [latin1_client_order_id_is_corrupted](latin1_client_order_id_is_corrupted.md): The drop copy and the rebuild changed a ClOrdID that was no UTF-8
 - [leader-link-1](leader-link-1.md): An engine leader that received nothing cost 1.6 s of expired orders
 - [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
@@ -457,6 +470,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [libraries-slow-handler](libraries-slow-handler.md): a slow application was disconnected during a burst of executions
 - [library-foreign-execution](library-foreign-execution.md): both client libraries resolved an order with another order's execution
 - [library_switches_account_after_unbind](library_switches_account_after_unbind.md): after a login's account is replaced, a library continues on the other account
+- [limit_during_break_leaves_order](limit_during_break_leaves_order.md): A position limit that is set while a break is pending lets an order exceed it
 - [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
 - [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
 - [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
@@ -468,6 +482,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [listing_error_crashes_sequencer](listing_error_crashes_sequencer.md): A failed listing ended a starting sequencer replica with SIGSEGV or SIGABRT
 - [listing_reference_price_is_discarded](listing_reference_price_is_discarded.md): A listing's `reference_price` is discarded if it has a band
 - [listing_repeat_conflicts_after_upgrade](listing_repeat_conflicts_after_upgrade.md): The repeat of an applied `instrument add` or import was refused after the upgrade
+- [listing_skips_market_call](listing_skips_market_call.md): an instrument that is added during the market's call trades at once
 - [log-time-jump](log-time-jump.md): The log time jumped by an hour at a leader change
 - [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
@@ -494,9 +509,13 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [mass_cancel_misses_moved_instrument](mass_cancel_misses_moved_instrument.md): A Mass Cancel was confirmed and canceled nothing, at a gateway that had yet to learn of an instrument's move
 - [mass_cancel_reject_fails_validation](mass_cancel_reject_fails_validation.md): QuickFIX refused the report of a rejected mass cancel
 - [memory-1](memory-1.md): FIX integers were read modulo 2^32
+- [mixed_releases_block_move](mixed_releases_block_move.md): During an upgrade in a later generation, `move` refused to replace a lost host
+- [move_drops_archive_of_old_restore](move_drops_archive_of_old_restore.md): Replacing each host lost an archive whose genesis was missing
 - [moved-balance-marker](moved-balance-marker.md): a moved account's balance answer preceded its restated orders
+- [moved_instrument_has_previous_book](moved_instrument_has_previous_book.md): a subscriber gave a moved instrument's book of the previous day as current
 - [moved_symbol_listed_twice](moved_symbol_listed_twice.md): `market prices` listed a moved symbol twice
 - [moves_break_archiving](moves_break_archiving.md): After 40,000 recorded moves, `orders archive` failed for good
+- [narrowed_session_needs_removed_engine](narrowed_session_needs_removed_engine.md): a session was closed when its gateway lost an engine that had left its set
 - [new_firm_reads_earlier_trades_from_balances](new_firm_reads_earlier_trades_from_balances.md): The new firm read the old firm's trades from earlier balances
 - [new_generation_changes_kill_owner](new_generation_changes_kill_owner.md): A new generation turns a firm's own kill into the venue's
 - [new_generation_drops_confirmed_call](new_generation_drops_confirmed_call.md): A call, uncross, day start or day end that waited for a lost engine never reaches its instruments
@@ -558,6 +577,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [position-limit-waits-for-stalled-disks](position-limit-waits-for-stalled-disks.md): a limited account's login waits for the sequencer's disks
 - [position-reject-waits-for-dead-engine](position-reject-waits-for-dead-engine.md): an order above its position limit waits for an unrelated engine
 - [position_limit_of_closed_account](position_limit_of_closed_account.md): A closed account took a position limit
+- [predecessor_cycle_hangs_sequencer](predecessor_cycle_hangs_sequencer.md): A cycle of broken matches makes the sequencer loop
 - [previous-day-reports-follow-day-start](previous-day-reports-follow-day-start.md): the previous day's reports follow `S`
 - [promotion_breaks_audit_record](promotion_breaks_audit_record.md): A promotion that salvaged an audit file left the audit record unreadable
 - [promotion_ends_log_at_read_error](promotion_ends_log_at_read_error.md): One failed read during a promotion voids confirmed actions
@@ -572,12 +592,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [public-3](public-3.md): one corrupt stored FIX message silently ended every resend
 - [public-4](public-4.md): `new-generation` moved replicas off their disks if data directories were links
 - [public-5](public-5.md): a FIX ResendRequest with an impossible range got an invalid GapFill
+- [pursuit_of_other_accounts](pursuit_of_other_accounts.md): after the adapter's crash, a takeover of one account dropped the cancels of the others
 - [quorums-1](quorums-1.md): a replaced leader answered queries with stale state
 - [quorums-3](quorums-3.md): the previous day's Mass Cancel was rejected after System Event `S`
 - [quorums-4](quorums-4.md): a Mass Cancel after a confirmed reinstatement got `account_killed`
 - [quorums-5](quorums-5.md): a Mass Cancel waited for a dead engine at which the account had no order
 - [quorums-6](quorums-6.md): `IFEPOCH` is refused after a withdrawal or a kill
 - [quorums-7](quorums-7.md): the Cancel of an order that reused an ignored Replace's number was lost
+- [raised_limit_order_is_canceled](raised_limit_order_is_canceled.md): A break cancels an order that fits a limit which was raised during the break
 - [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refilled the rate limit's bucket
 - [rate-after-reduction](rate-after-reduction.md): reducing and restoring a rate limit refilled its bucket
 - [rate-after-slow-grant](rate-after-slow-grant.md): a slow login refilled the rate limit's bucket twice
@@ -586,8 +608,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [read_error_empties_voided_executions](read_error_empties_voided_executions.md): One failed read makes `new-generation` list no voided execution
 - [read_error_forgets_trimmed_journal](read_error_forgets_trimmed_journal.md): A failed read at the start made the sequencer forget what it had trimmed
 - [read_errors_mark_intact_trades_lost](read_errors_mark_intact_trades_lost.md): Three seconds of read errors made all sequencer replicas overwrite intact trades
+- [rebuild_forgets_reduced_order](rebuild_forgets_reduced_order.md): a rebuild forgot an OUCH order that a FIX login had reduced
 - [rebuild_gives_trade_to_other_login](rebuild_gives_trade_to_other_login.md): A rebuild gave a Trade to the login that had entered the order, not the one that replaced it
 - [reconnect-after-generation](reconnect-after-generation.md): a reconnect took another client's account in a new generation
+- [reconnect_takes_bound_account](reconnect_takes_bound_account.md): in a new generation, a failover took an account that was bound to its login later
 - [record_on_small_disk](record_on_small_disk.md): A full order record grows past its quarter of the disk, and shows `on` while it drops files
 - [records-1](records-1.md): an old session took a newly bound account back from a later login
 - [records-10](records-10.md): `journal summary --verify` passed a journal without its oldest file
@@ -606,6 +630,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-9](records-9.md): the request id of an upload was cut at `=`
 - [recovering_backup_confirms_replaced_leader](recovering_backup_confirms_replaced_leader.md): A backup that had lost its disk confirmed a replaced leader
 - [recreated_interface_stops_multicast_feed](recreated_interface_stops_multicast_feed.md): The multicast feed stayed silent after its interface was recreated
+- [recurring_stalls_repeat_elections](recurring_stalls_repeat_elections.md): stalls that were over a second apart never lengthened the leader timeout
 - [reduction-in-drop-copy](reduction-in-drop-copy.md): the drop copy and a rebuild disagree with a FIX session about a size reduction
 - [reduction-order-in-drop-copy](reduction-order-in-drop-copy.md): The reference said that the drop copy reports a reduction differently from its session
 - [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
@@ -615,6 +640,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [refills-4](refills-4.md): the manual misdescribed a raise of the rate limit just after a reduction
 - [refused_action_applies_later](refused_action_applies_later.md): An action applied after its id was refused with a code
 - [refused_drop_copy_logon_ends_session](refused_drop_copy_logon_ends_session.md): a refused drop copy Logon ended the login's working session
+- [rejected_cancel_label](rejected_cancel_label.md): the ClOrdID of a rejected FIX cancel renamed the order in the drop copy
 - [rejects_list_claims_to_be_complete](rejects_list_claims_to_be_complete.md): `orders rejects` lacks an engine's reject, yet claims to be complete
 - [rejects_show_previous_firms_login](rejects_show_previous_firms_login.md): A firm saw the username of another firm's login
 - [relisted_symbol_listed_twice](relisted_symbol_listed_twice.md): `market prices` listed a symbol twice after it was relisted on the same engine
@@ -623,6 +649,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [remote_subscriber_cannot_join_feed](remote_subscriber_cannot_join_feed.md): A subscriber on another host cannot open the multicast feed from `market feeds --json`
 - [rename_error_deletes_order_record](rename_error_deletes_order_record.md): A failed rename deleted a file of the order record
 - [renewal-needs-account-service](renewal-needs-account-service.md): a renewal stops a logged-in account while no account service runs
+- [renewal_refuses_old_queue](renewal_refuses_old_queue.md): a renewal of a few milliseconds refused the held orders of a long queue
 - [renewals-1](renewals-1.md): a sequencer's leader change revived an order that an end marker declared dead
 - [renewals-2](renewals-2.md): `IFEPOCH` with the epoch of a kill was rejected at the same gateway
 - [renewed_certificate_is_never_loaded](renewed_certificate_is_never_loaded.md): a renewed TLS certificate was never loaded
@@ -679,6 +706,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
 - [restore_lacks_tls_certificate](restore_lacks_tls_certificate.md): A backup omits the TLS certificate and key
 - [restore_revives_login_credentials](restore_revives_login_credentials.md): After a restore, a reset password, a disabled login and a revoked operator's token work again
+- [restore_skips_activation](restore_skips_activation.md): a restore from rule version 3 gives a wrong closing price
 - [restores-1](restores-1.md): match numbers repeated on one host without a refusal
 - [restores-2](restores-2.md): a cursor of an abandoned generation missed valid executions without HistoryUnavailable
 - [restores-3](restores-3.md): a backup omitted a kill's audit record that was only in the spool
@@ -727,6 +755,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [seed-153810](seed-153810.md): a link that broke just after a slow period was relayed late
 - [self_trade_starts_volatility_call](self_trade_starts_volatility_call.md): An order whose only match was forbidden started a volatility call
 - [set_balance_counts_fill_twice](set_balance_counts_fill_twice.md): `set-balance` counts an order twice in the firm's credit
+- [set_balance_retains_moved_order_twice](set_balance_retains_moved_order_twice.md): `set-balance` counts an order twice that moves between engines
 - [set_firm_reads_every_login](set_firm_reads_every_login.md): `account set-firm` stalled all sequencer replicas for 270 ms at a million logins
 - [set_firm_stalls_sequencer](set_firm_stalls_sequencer.md): `account set-firm` on chained logins stopped the market for 30 s
 - [shed-after-drain](shed-after-drain.md): the C++ library refused orders for up to 250 ms after its backlog had drained
@@ -762,6 +791,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [standby_status_ignores_outdated_config](standby_status_ignores_outdated_config.md): `standby status` passes with an outdated `cluster.toml`
 - [standby_stops_at_bad_sector](standby_stops_at_bad_sector.md): A standby with a bad sector in its log or checkpoint never follows again
 - [standby_trims_its_current_day](standby_trims_its_current_day.md): A standby that catches up deletes the trades of its own current day
+- [start_exits_after_failed_listing](start_exits_after_failed_listing.md): a replica exited if the first listing of its data directory failed
 - [status-after-gateway-restart](status-after-gateway-restart.md): a restarted gateway reported halted instruments as trading
 - [status-before-listen](status-before-listen.md): a test asked a gateway for its status before it listened
 - [status-reports-silence-gateway](status-reports-silence-gateway.md): a market halt silences a gateway whose sessions subscribe to statuses

@@ -27,7 +27,7 @@ An import beside which no control waited also refused orders on a busy host, whi
 | A poll applied up to 1 MiB of the engines' usage reports, which follow the import. Each costs as much as a row, so heartbeats waited | They apply in slices of 64, like rows | `FirmTest.SliceHasAtMost64UsageReportsAcrossCommands` |
 | The leader took its own long polls for a slow CPU and handed over, although a successor serves only after the import | A slow leader first finishes its command | `SlowLeaderTest.SlowLeaderHandsOverOnlyAfterItsLongCommand` |
 
-`test_queries_and_refused_controls_during_an_import_refuse_no_order` now has the default settings. With a `gap_timeout` of 200 ms, beside 6 to 12 busy processes, each in its own session, on three CPUs, 2 of 4 such updates refused orders before, and 0 of 4 after.
+`test_queries_and_refused_controls_during_an_import_refuse_no_order` now also runs with the timeouts of a small host, 1 s each. With a `gap_timeout` of 200 ms, beside 6 to 12 busy processes, each in its own session, on three CPUs, 2 of 4 such updates refused orders before, and 0 of 4 after.
 Fetching in parts alone failed: a backup in an import serves one window for each poll, so the gateway's confirmation expired.
 
 Cost: The control itself still waits. Every account's orders are held or refused meanwhile, for up to 2 s at the
