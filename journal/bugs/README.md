@@ -6,6 +6,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Open
 
 - [absent_drop_copy](absent_drop_copy.md): after a whole day's absence, a drop copy waits for an engine that is down
+- [activation_leaves_market_call](activation_leaves_market_call.md): after an activation within a halted, timed call, later listings start in a call
 - [first-position-limit-reads-day](first-position-limit-reads-day.md): an account's first position limit stops it while its day is read
 - [fix_replace_in_call](fix_replace_in_call.md): a FIX replace that keeps its priority does not let a resting sell take part in an auction
 - [K34](K34.md): The target of 20 µs at p99 is missed
@@ -35,6 +36,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K38](K38.md): some paths have little or no test
 - [move_drops_last_archive_of_old_host](move_drops_last_archive_of_old_host.md): `move` of a 0.4.0 host dropped the last copy of an earlier generation's archive
 - [net_filled_saturates](net_filled_saturates.md): A net account's `filled` silently stops at 400,000,000,000,000
+- [pinned_sequencer_fails_over_slowly](pinned_sequencer_fails_over_slowly.md): a healthy host took its own work for stalls, and failed over after 400 ms
 - [reduction_of_closed_order](reduction_of_closed_order.md): FIX reported a canceled order as Replaced and Filled
 - [renewal-needs-every-engine](renewal-needs-every-engine.md): a desk action stops an account at every engine while one engine is down
 - [staggered_stop_needs_last_replica](staggered_stop_needs_last_replica.md): After a staggered stop, a group needed the replica that stopped last

@@ -24,6 +24,7 @@ struct NodeContext {
   Transport& transport;
   Metrics& metrics;
   std::shared_ptr<VersionState> versions = make_version_state(genesis);  // Shared with `transport`.
+  bool is_pinned = false;  // The config assigns this node a CPU.
 };
 
 }  // namespace kestrel

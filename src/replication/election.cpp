@@ -267,7 +267,10 @@ void Election::check_timeout() {
   if (role_ == ReplicaRole::kCandidate && is_waiting_for_disks()) {
     contact_time_ = group_.active_time;
   }
-  host_stalls_.poll(group_.now.monotonic);
+  // A pinned node competes with few others, so its long polls are work, such as a login storm.
+  if (!group_.node.is_pinned) {
+    host_stalls_.poll(group_.now.monotonic);
+  }
   timeout_.poll(group_.active_time, host_stalls_.is_stalling());
   group_.metrics.leader_timeout_microseconds.set(timeout_.get_duration() / 1us);
   int factor = is_owner_role(role_) ? kOwnerTimeoutFactor : 1;

@@ -122,3 +122,18 @@ def test_market_phase_survives(start_exchange, tmp_path, procedure, commands, ex
     is_halted = commands[-1] == "halt" and procedure != "restore_of_earlier_rules"
     assert desk.fetch_json("market status")["halted"] == is_halted
     assert add_instrument(desk) == expected_phase
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="journal/bugs/activation_leaves_market_call.md")
+def test_timed_call_ends_although_it_was_halted_before_the_activation(start_exchange):
+    cluster = start_exchange("max_rule_version=3")
+    desk = RiskDesk(cluster)
+    for command in ["halt", "call --duration-ms 1000", "halt"]:
+        desk.apply_action(f"market {command}")
+    set_max_rule_version(cluster, 4)
+    wait_for_activation(cluster, 4)
+    desk.apply_action("market resume")
+    wait_for_value(lambda: {row["phase"] for row
+                            in desk.fetch_json("market status")["instruments"]}, {"continuous"})
+    assert add_instrument(desk) == ("continuous", None)

@@ -87,6 +87,16 @@ TEST_F(LeaderStallTest, FrequentShortStallsPreventTheFirstElection) {
   EXPECT_EQ(stall_leaders(3, 300ms, 2s), 0);
 }
 
+class PinnedLeaderStallTest : public LeaderStallTest {
+ protected:
+  PinnedLeaderStallTest() { is_pinned = true; }
+};
+
+TEST_F(PinnedLeaderStallTest, FrequentShortStallsDoNotLengthenTheTimeout) {
+  stall_hosts(5, 500ms);
+  EXPECT_EQ(get_max_timeout(), config.replication.leader_timeout);
+}
+
 TEST_F(LeaderStallTest, InfrequentShortStallsDoNotLengthenTheTimeout) {
   stall_hosts(20, 2s);
   EXPECT_EQ(get_max_timeout(), config.replication.leader_timeout);

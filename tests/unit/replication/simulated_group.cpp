@@ -10,8 +10,13 @@ namespace kestrel {
 SimulatedGroup::Process::Process(SimulatedGroup& group, std::uint8_t replica_index)
     : nonce{group.random_() | 1},
       state_machine{group.history},
-      replica{{make_sequencer_node(replica_index), nonce, group.config, group.genesis, transport,
-               metrics},
+      replica{{.node_id = make_sequencer_node(replica_index),
+               .nonce = nonce,
+               .config = group.config,
+               .genesis = group.genesis,
+               .transport = transport,
+               .metrics = metrics,
+               .is_pinned = group.is_pinned},
               group.hosts[replica_index].disk,
               state_machine} {}
 

@@ -96,6 +96,7 @@ class SimulatedGroup {
 
   ClusterConfig config;
   Genesis genesis;
+  bool is_pinned = false;  // See NodeContext.
   CommitHistory history;
   std::array<Host, kReplicaCount> hosts;
   double proposal_probability = 0.5;  // Of each further proposal in one step.
