@@ -761,6 +761,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [set_firm_reads_every_login](set_firm_reads_every_login.md): `account set-firm` stalled all sequencer replicas for 270 ms at a million logins
 - [set_firm_stalls_sequencer](set_firm_stalls_sequencer.md): `account set-firm` on chained logins stopped the market for 30 s
 - [shed-after-drain](shed-after-drain.md): the C++ library refused orders for up to 250 ms after its backlog had drained
+- [show_mixes_modes](show_mixes_modes.md): `account show` had a later sequence and balance beside an earlier mode and credit
 - [sides-1](sides-1.md): a Mass Cancel from before End of Session canceled the other login's later orders
 - [sides-2](sides-2.md): C++ `cancel_orders` directly after `move_to_gateway` left the other login's orders open
 - [sides-3](sides-3.md): `log_out` missed a reverting Modify after an interrupted restatement

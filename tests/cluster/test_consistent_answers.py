@@ -104,6 +104,21 @@ def test_exposure_from_the_engines_is_that_of_one_instant(cluster, desk):
         assert query.result()["buy_exposure"] in ("1000.0000", "2000.0000", None)
 
 
+@pytest.mark.parametrize("mode", ["gross", "net"])
+def test_account_has_the_mode_and_credit_of_its_sequence(cluster, desk, mode):
+    open_session(cluster).enter_order(10)
+    gateway = cluster.gateways[0]
+    gateway.set_fault_rules({"kinds": ["exposure_request"], "drop": 1})
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(desk.fetch_json, "account show 1")
+        wait_until(lambda: gateway.fetch_metric("fault_dropped_total") > 0, "the owner's query")
+        mode_sequence = desk.fetch_json("account set-mode 1", mode)["sequence"]
+        desk.run_command("account deposit 1 500")
+        account = query.result()
+    assert account["mode"] == (mode if account["sequence"] >= mode_sequence else "gross")
+    assert account["credit"] == account["balance"]
+
+
 def test_account_has_no_reservation_after_a_confirmed_cancel(cluster, desk):
     session = open_session(cluster)
     session.enter_order(10)

@@ -123,9 +123,9 @@ ApiResult<> check_past_membership(Call& call, Sequence sequence) {
                                   call.get_account_id(), sequence);
 }
 
-}  // namespace
-
-ApiResult<Json> show_account(Call& call) {
+// The amounts can be newer than the ledger, which has the mode and the credit. If a change of the
+// balance or the mode lies between them, this reads both again, up to `repeat_count` times.
+ApiResult<Json> describe_current_account(Call& call, int repeat_count) {
   const auto snapshot = call.fetch_ledger();
   KESTREL_RETURN_IF_ERROR(snapshot);
   const AccountLedger& ledger = snapshot->ledger;
@@ -144,6 +144,9 @@ ApiResult<Json> show_account(Call& call) {
   AccountUsage usage{ledger};
   Json owner = fetch_owner_view(call, usage);
   add_engine_totals(call, {&usage, 1});
+  if (repeat_count > 0 && (usage.has_later_mode || usage.balance != ledger.balance)) {
+    return describe_current_account(call, repeat_count - 1);
+  }
   const Sequence sequence = std::max(usage.view_sequence, snapshot->sequence);
   usage.excess_filled = fetch_excess_filled(call, ledger.account_id, usage.filled, sequence);
   Json result{{"account_id", ledger.account_id},
@@ -165,6 +168,12 @@ ApiResult<Json> show_account(Call& call) {
               {"owner", std::move(owner)}};
   result.update(settings);
   return result;
+}
+
+}  // namespace
+
+ApiResult<Json> show_account(Call& call) {
+  return describe_current_account(call, /*repeat_count=*/2);
 }
 
 ApiResult<Json> show_exposure(Call& call) {

@@ -87,7 +87,8 @@ void confirm_total(Call& call, AccountUsage& account) {
   for (int count = 0; count < kMaxReadCount; ++count) {
     const auto later = call.begin_read().and_then(
         [&](Sequence sequence) { return call.get_reader().fetch_ledger(account_id, sequence); });
-    if (!later) {
+    account.has_later_mode = later && later->ledger.is_net() != ledger.is_net();
+    if (!later || account.has_later_mode) {
       break;
     }
     if (later->ledger.last_sequence == ledger.last_sequence ||

@@ -26,6 +26,8 @@ struct AccountUsage {
   /// By how much the day's fills exceed `filled`, which saturates. See fetch_excess_filled.
   std::optional<MoneySum> excess_filled = 0;
 
+  bool has_later_mode = false;  // The ledger's mode has changed, so `reserved` is unknown.
+
   /// What the owner enforces, if its view may lack a silent engine's cancels. Without a view, it is
   /// a lower bound from the engines that answer.
   std::optional<Money> unconfirmed_use;
