@@ -27,3 +27,15 @@ Six alternating runs of the same command, with `--warmup 2`, on a virtual machin
 
 The tails followed the withheld time, and no run met 20 µs or had a violation. Four earlier runs of 20 s, on a quieter host, had 20.8, 24.4, 20.4 and 36.0 µs at 24cc06c4, and 29.6, 19.0, 29.2 and 172.8 at
 e7a2522e. Their replays suggested a cost of 7% at the gateway and 10% at the engine, which these six did not confirm.
+
+## The release
+
+Four alternating runs against 0.4.0, on a host that withheld under 0.7 CPU-seconds a run: 20 s at 3M orders/s after 2 s of warm-up, and then a cluster with `--warmup 11 --duration 4 --fault sequencer-pause`.
+
+| Commit | Accept p50, µs | Accept p99, µs | Outage at the pause, ms |
+|---|---|---|---|
+| 4b5ebc73 | 2.35, 2.55, 2.2, 2.15 | 23.8, 25.4, 15.4, 16.0 | 5, 5, 2, 4 |
+| ea104e2d | 2.25, 2.05, 2.05, 2.0 | 22.0, 19.8, 14.8, 14.0 | 1, 1, 1, 4 |
+
+No run had a violation or a refusal. Between c0751260 and bf9ad49e, the replays' medians went from 348, 195 and 127 ns to 347, 196 and 125. That comparison also showed
+[a slow failover](bugs/pinned_sequencer_fails_over_slowly.md), which ea104e2d fixes.
