@@ -40,9 +40,9 @@ class Trader:
     def break_trade(self, match_number):
         self.desk.run_command("trades break --reason=error", match_number)
 
-    def interrupt_break(self, match_number, node_prefix="engine-0", source="sequencer"):
+    def interrupt_break(self, match_number, node_prefix="engine-0", source="sequencer", **fault):
         """Leave the break pending, with a fault on one link between its two groups."""
-        self.cluster.set_fault_rules(node_prefix, {"sources": [source], "drop": 1})
+        self.cluster.set_fault_rules(node_prefix, {"sources": [source], **(fault or {"drop": 1})})
         self._command = f"trades break --reason=error --request-id=break-1 {match_number}"
         self._faulty_prefix = node_prefix
         self.desk.run_command(f"{self._command} --timeout=2", expected_exit_code=2)
@@ -189,11 +189,12 @@ def test_position_limit_does_not_apply_to_the_position_before_a_pending_break(tr
 
 def test_position_limit_is_raised_only_after_the_check_of_a_break(trader):
     trader.desk.apply_action("account set-position-limit 1 --max-short 0")
-    trader.interrupt_break(trader.execute_match("B", 10), "sequencer", "engine")
+    # A delayed report arrives by itself. Repeating a dropped one needs the link that is cut next.
+    trader.interrupt_break(trader.execute_match("B", 10), "sequencer", "engine", delay_ms=15_000)
     trader.session.expect_report(BrokenTrade)
     trader.cluster.set_fault_rules("engine-0", {"sources": ["sequencer"], "drop": 1})
-    trader.cluster.set_fault_rules("sequencer")
     wait_for_value(lambda: len(trader.desk.export_trades()), 4)  # The break is published.
+    trader.cluster.set_fault_rules("sequencer")
     command = "account set-position-limit 1 --max-short 50"
     trader.desk.run_command(f"{command} --timeout=1", expected_exit_code=2)
     trader.session.expect_order_reject(RejectReason.POSITION_LIMIT, side="S")
